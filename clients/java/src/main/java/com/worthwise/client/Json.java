@@ -1,5 +1,6 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerationException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,7 +15,10 @@ import java.io.UncheckedIOException;
 
 /** The JSON mapping of the API: snake_case names, and unknown fields are ignored. */
 public final class Json {
-    public static final ObjectMapper MAPPER = JsonMapper.builder()
+    // Users choose the names of attributes, so any number of them can have one hash.
+    public static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                    .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.cli.WorthwiseMain;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.system.ClusterExtension;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,6 +77,36 @@ final class StoredValuesTest {
     }
 
     @Test
+    void attributeNamesWithEqualHashesAreExportedAndImported(WorthwiseClient client, @TempDir Path directory)
+            throws IOException {
+        // Jackson's byte parser adds up the groups of 4 bytes after the twelfth, and its character parser multiplies by
+        // 33.
+        List<String> names = Stream.concat(
+                        IntStream.range(0, 512).mapToObj(bits -> encodeBits(bits, 9, "Aa", "B@")),
+                        IntStream.range(0, 1 << 16)
+                                .filter(bits -> Integer.bitCount(bits) == 8)
+                                .mapToObj(bits -> "custom_field" + encodeBits(bits, 16, "_mon", "_tue")))
+                .toList();
+        for (int start = 0, end = 512; start < names.size(); start = end, end = Math.min(end + 190, names.size())) {
+            Map<String, Object> attributes =
+                    names.subList(start, end).stream().collect(Collectors.toMap(name -> name, _ -> 1));
+            client.putDocument(
+                    workspaceId, "d" + start, DocumentWrite.ofText("").withAttributes(attributes));
+        }
+        String lines = runIn(workspaceId, "export").requireOutput();
+        String copyId = ClusterExtension.createWorkspaceId();
+
+        runIn(
+                        copyId,
+                        "import",
+                        Files.writeString(directory.resolve("export.jsonl"), lines)
+                                .toString())
+                .requireOutput();
+
+        assertThat(runIn(copyId, "export").requireOutput()).isEqualTo(lines);
+    }
+
+    @Test
     void supersededPutIsNotReportedAsSaved() {
         runIn(workspaceId, "put", "d", "--text", "new", "--source-version", "2").requireOutput();
 
@@ -104,6 +137,12 @@ final class StoredValuesTest {
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.errors()).contains("argument 8 is not valid UTF-8");
         assertThat(putWithRawId("M\\357\\277\\275ller").requireOutput()).contains("Saved M\uFFFDller");
+    }
+
+    private static String encodeBits(int bits, int bitCount, String zeroText, String oneText) {
+        return IntStream.range(0, bitCount)
+                .mapToObj(index -> ((bits >> index) & 1) == 0 ? zeroText : oneText)
+                .collect(Collectors.joining());
     }
 
     /** A shell turns the octal escapes into bytes, which the JVM cannot pass to a process. */
