@@ -1,3 +1,4 @@
+import { subscribe } from "node:diagnostics_channel";
 import { BatchSizeLimit } from "./batch-size-limit.js";
 import { DeletedVersions } from "./deleted-versions.js";
 import { decodeJson } from "./json.js";
@@ -104,6 +105,13 @@ interface NetworkError {
   /** One for each address of the host. */
   errors?: NetworkError[];
 }
+
+/** Only this channel of `fetch` distinguishes a reset during the TLS handshake from one after the request. */
+const connectErrors = new WeakSet<NetworkError>();
+subscribe("undici:client:connectError", (message) => {
+  const { error } = message as { error: unknown };
+  if (typeof error === "object" && error !== null) connectErrors.add(error);
+});
 
 /** A code such as EHOSTUNREACH can also end an established connection, so the system call decides. */
 function isConnectFailure({ code = "", syscall, errors }: NetworkError): boolean {
@@ -231,7 +239,7 @@ export class GatewayPool {
         this.#avoidGateway(url);
         const { name, cause = {} } = error as { name?: string; cause?: NetworkError };
         code = cause.code ?? "";
-        if (!isConnectFailure(cause) && !CERTIFICATE_ERROR_CODE.test(code)) {
+        if (!connectErrors.has(cause) && !isConnectFailure(cause) && !CERTIFICATE_ERROR_CODE.test(code)) {
           const timedOut = name === "TimeoutError";
           backoff.recordFailure(url, timedOut);
           return {

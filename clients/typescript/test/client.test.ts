@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer as createTcpServer } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { timers } from "../src/gateways.js";
@@ -111,6 +111,18 @@ test("skips a gateway that refuses connections", async (context) => {
   const client = new WorthwiseClient({ gateways: [stopped.url, running.url], apiKey: "key", retryTimeoutMs: 0 });
   assert.equal((await client.deleteDocument("w", "d")).version, 7);
 });
+
+for (const closeMethod of ["end", "resetAndDestroy"] as const) {
+  test(`skips a gateway that calls ${closeMethod} during the TLS handshake`, async (context) => {
+    const proxy = createTcpServer((socket) => socket.once("data", () => socket[closeMethod]())).listen(0, "127.0.0.1");
+    await once(proxy, "listening");
+    context.after(() => proxy.close());
+    const { url } = await startGateway(context, [ACK]);
+    const gateways = [`https://127.0.0.1:${(proxy.address() as AddressInfo).port}`, url];
+    const client = new WorthwiseClient({ gateways, apiKey: "key", retryTimeoutMs: 0 });
+    assert.equal((await client.deleteDocument("w", "d")).version, 7);
+  });
+}
 
 test("refuses an ID that fetch would resolve to the workspace", async (context) => {
   const { client, requests } = await startGateway(context, [ACK]);
