@@ -41,6 +41,7 @@ One run each at 512 MiB, on a busy machine. Titles of control characters made a 
 | The same | With 4 cores, as a JVM option | No exit in 200 s | 161 MiB |
 | Also reads of 50 MB and batches of 30 MB of readers | Every fix | No exit in 200 s | 166 MiB |
 | 28 clients, 3,000 pages instead of 1,000, and the searches with principals are hybrid | Every fix | **A node exited after 74 s** | 206 MiB |
+| The same at 1 GiB | Every fix | No exit in 150 s | 241 MiB |
 
 **Cost.** A node below 768 MiB cannot keep many cores busy. We did not measure its throughput.
 
