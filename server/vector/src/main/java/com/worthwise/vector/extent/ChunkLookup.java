@@ -33,6 +33,7 @@ final class ChunkLookup {
     private final int[] chunkTags;
 
     private final List<StoredChunk> chunks;
+    /** Of the current slice only, because each retains the head of its extent. No document spans two slices. */
     private final Set<EntryReference.Chunk> foundChunks;
 
     /** Sorts and retains the arrays. */
@@ -120,6 +121,7 @@ final class ChunkLookup {
                         locateVectors(slice, start, unreadLocations);
                     }
                     slice.readVectors(unreadLocations, this::addChunk);
+                    foundChunks.clear();
                     if (Double.isFinite(logRate)) {
                         slice.proposeRecords(view.getSizeBytes());
                     }
