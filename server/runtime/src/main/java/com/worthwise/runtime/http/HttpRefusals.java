@@ -25,6 +25,7 @@ final class HttpRefusals {
             HttpResponse.ofProblem(429, "overloaded", "too many large request heads are in memory", true);
     static final HttpResponse TOO_MANY_CONNECTIONS =
             HttpResponse.ofProblem(429, "overloaded", "too many connections are open", true);
+    static final HttpResponse STOPPING = HttpResponse.ofProblem(503, "unavailable", "the node is stopping", true);
     static final HttpResponse FAILED =
             HttpResponse.ofProblem(504, "outcome_unknown", "the server failed while it handled the request", false);
 

@@ -45,6 +45,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private static final Object EVICTION_EVENT = new Object();
+    static final Object DRAIN_END_EVENT = new Object();
 
     private final HttpServerConnections server;
     private final int connectionBytes;
@@ -60,6 +61,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private boolean insideBody;
     private long receivedBodyBytes;
     private boolean responding;
+    private boolean nextRequestRefused;
     private boolean inputClosed;
     private boolean identified;
 
@@ -127,6 +129,11 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         if (exchange == null) {
             return;
         }
+        if (nextRequestRefused) {
+            discardExchanges();
+            decompressor.skipRemainingBody();
+            return;
+        }
         HttpResponse refusal;
         if (message.decoderResult().isFailure()) {
             exchange.keepAlive = false;
@@ -174,6 +181,8 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             if (!identified) {
                 closeConnection(context, HttpRefusals.TOO_MANY_CONNECTIONS);
             }
+        } else if (event.equals(DRAIN_END_EVENT) && !responding) {
+            refuseNextRequest(context);
         } else if (event instanceof ChannelInputShutdownEvent) {
             inputClosed = true;
             serveNextRequest(context);
@@ -241,6 +250,17 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         headMemory.discardHeaders();
         discardExchanges();
         context.close();
+    }
+
+    /**
+     * Sends a 503 before the next request arrives, so that the client either closes the idle connection or reads a refusal of
+     * the request in flight. The connection stays open, because a reset would fail the client's write of that request.
+     */
+    private void refuseNextRequest(ChannelHandlerContext context) {
+        nextRequestRefused = true;
+        discardExchanges();
+        context.channel().config().setAutoRead(true);
+        ResponseWriter.writeLastResponse(context, HttpRefusals.STOPPING);
     }
 
     private void discardExchanges() {

@@ -90,8 +90,8 @@ public final class HttpServerConnections {
 
     /**
      * Closes each connection after its next response. Blocks until none is left, or none has been receiving a request for
-     * {@code quietPeriod}, but at most for {@link #MAX_DRAIN_TIME}. Closing an idle connection at once would race with a
-     * request that the client is sending.
+     * {@code quietPeriod}, but at most for {@link #MAX_DRAIN_TIME}. Then refuses the next request of each idle
+     * connection: closing it would race with a request that the client is sending.
      */
     public void drainConnections(Duration quietPeriod) {
         draining = true;
@@ -102,10 +102,15 @@ public final class HttpServerConnections {
             active = (receivedWhileDraining.getAndSet(false) || unfinishedBodyCount.get() > 0)
                     && System.nanoTime() - deadlineNanos < 0;
         }
+        channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(HttpServerConnection.DRAIN_END_EVENT));
     }
 
     /** Closes the remaining connections, so that no client sends a request on one while the process exits. */
     public void closeConnections(Duration timeout) {
+        if (draining) {
+            // A client closes its connection when it has read the last response.
+            channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
+        }
         channels.close().awaitUninterruptibly(timeout.toMillis());
     }
 

@@ -37,12 +37,7 @@ final class ResponseWriter {
             FairPool.Lease memory,
             FairPool unadmittedPool) {
         int bodyLength = response.getBodyLength();
-        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
-        DefaultHttpResponse message = bodyLength <= PART_BYTES
-                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()))
-                : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
-        response.headers().forEach(message.headers()::add);
-        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
+        DefaultHttpResponse message = createMessage(response);
         // A client of HTTP/1.0 waits for the connection to close unless the response says otherwise.
         HttpUtil.setKeepAlive(message.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
         ChannelFuture write;
@@ -75,6 +70,25 @@ final class ResponseWriter {
             });
         }
         write.addListener(keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+    }
+
+    /** Writes a small {@code response} with {@code Connection: close}, but leaves the connection open. */
+    static void writeLastResponse(ChannelHandlerContext context, HttpResponse response) {
+        DefaultHttpResponse message = createMessage(response);
+        HttpUtil.setKeepAlive(message, false);
+        context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    /** The result includes the body unless that exceeds {@link #PART_BYTES}. */
+    private static DefaultHttpResponse createMessage(HttpResponse response) {
+        int bodyLength = response.getBodyLength();
+        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+        DefaultHttpResponse message = bodyLength <= PART_BYTES
+                ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()))
+                : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+        response.headers().forEach(message.headers()::add);
+        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
+        return message;
     }
 
     private static InputStream openBody(HttpResponse response) {

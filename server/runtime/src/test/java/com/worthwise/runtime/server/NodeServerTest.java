@@ -220,6 +220,62 @@ class NodeServerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8 << 20})
+    void refusesARequestThatArrivesOnAnIdleConnectionAfterTheDrain(int bodyBytes) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpHandler handler = _ -> {
+            requestCount.incrementAndGet();
+            return CompletableFuture.completedFuture(HttpResponse.ofJson(200, new byte[0]));
+        };
+        InetAddress host = InetAddress.getLoopbackAddress();
+        try (NodeServer gateway = new NodeServer(new InetSocketAddress(host, 0), threads, null, handler, null);
+                Socket socket = new Socket(host, gateway.getPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            BufferedReader responses =
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            String head = "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
+            byte[] request = (head + "x".repeat(bodyBytes)).getBytes(StandardCharsets.US_ASCII);
+            socket.getOutputStream().write(request);
+            assertThat(responses.lines().takeWhile(line -> !line.isEmpty())).startsWith("HTTP/1.1 200 OK");
+
+            gateway.drainConnections(Duration.ofMillis(10));
+            threads.getGroup().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+            socket.getOutputStream().write(request);
+            socket.shutdownOutput();
+
+            assertThat(String.join("\n", responses.lines().toList()))
+                    .startsWith("HTTP/1.1 503")
+                    .containsOnlyOnce("HTTP/1.1")
+                    .contains("connection: close", "\"code\":\"unavailable\"", "\"retryable\":true");
+            assertThat(requestCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void drainDoesNotRefuseARequestThatTheHandlerHasReceived() throws IOException {
+        CompletableFuture<Void> received = new CompletableFuture<>();
+        CompletableFuture<HttpResponse> response = new CompletableFuture<>();
+        HttpHandler handler = _ -> {
+            received.complete(null);
+            return response;
+        };
+        InetAddress host = InetAddress.getLoopbackAddress();
+        try (NodeServer gateway = new NodeServer(new InetSocketAddress(host, 0), threads, null, handler, null);
+                Socket socket = new Socket(host, gateway.getPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            socket.getOutputStream().write("DELETE / HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(received).succeedsWithin(TIMEOUT);
+
+            gateway.drainConnections(Duration.ofMillis(10));
+            response.complete(HttpResponse.ofJson(200, new byte[0]));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .startsWith("HTTP/1.1 200")
+                    .containsOnlyOnce("HTTP/1.1");
+        }
+    }
+
     @Test
     void refusesNodeOfAnotherCluster() {
         RpcException failure = getFailure(createTransport("two").call(address, ECHO, MESSAGE, TIMEOUT));
