@@ -114,7 +114,7 @@ public final class OpenAiEmbedder implements Embedder {
                 metrics.recordSuccess(inputCount, clock.getMonotonicNanos() - startNanos);
                 result.complete(vectors);
             } catch (EmbeddingException e) {
-                metrics.recordFailure(e.getKind());
+                metrics.recordFailure(e);
                 result.completeExceptionally(e);
             }
         });

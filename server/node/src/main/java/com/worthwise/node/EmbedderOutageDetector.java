@@ -1,6 +1,7 @@
 package com.worthwise.node;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,8 +16,8 @@ final class EmbedderOutageDetector {
 
     private final Collection<Counter> inputs;
     private final Collection<Counter> failures;
-    /** Without a further failure in this time, the node is taken to have no chunk left to embed. */
-    private final long maxFailureIntervalMillis;
+    private final Collection<Gauge> retryDelays;
+    private final long callTimeoutMillis;
 
     private double inputCount;
     private double failureCount;
@@ -31,7 +32,10 @@ final class EmbedderOutageDetector {
         failures = registry.find("worthwise.embedder.failures")
                 .tags("pool", "documents", "kind", "retryable")
                 .counters();
-        maxFailureIntervalMillis = callTimeout.plus(EXPECTED_BACKOFF).toMillis();
+        retryDelays = registry.find("worthwise.embedder.retry.delay")
+                .tag("pool", "documents")
+                .gauges();
+        callTimeoutMillis = callTimeout.toMillis();
     }
 
     static double sumCounters(Collection<Counter> counters) {
@@ -44,13 +48,20 @@ final class EmbedderOutageDetector {
         double previousFailureCount = failureCount;
         failureCount = sumCounters(failures);
         inputCount = sumCounters(inputs);
-        if (inputCount > previousInputCount || failureCount == failureCountAtSuccess) {
+        long retryDelayMillis =
+                Math.round(1e3 * retryDelays.stream().mapToDouble(Gauge::value).sum());
+        // No second call can fail before the requested delay has passed.
+        boolean throttled = retryDelayMillis >= MIN_OUTAGE_MILLIS;
+        if (inputCount > previousInputCount || (failureCount == failureCountAtSuccess && !throttled)) {
             failureCountAtSuccess = failureCount;
             healthyMillis = nowMillis;
-        } else if (failureCount > previousFailureCount) {
+        }
+        if (failureCount > previousFailureCount) {
             failureMillis = nowMillis;
         }
-        return failureCount - failureCountAtSuccess >= MIN_FAILURE_COUNT
+        // Without a further failure in this time, the node is taken to have no chunk left to embed.
+        long maxFailureIntervalMillis = callTimeoutMillis + Math.max(EXPECTED_BACKOFF.toMillis(), retryDelayMillis);
+        return (throttled || failureCount - failureCountAtSuccess >= MIN_FAILURE_COUNT)
                 && nowMillis - healthyMillis >= MIN_OUTAGE_MILLIS
                 && nowMillis - failureMillis <= maxFailureIntervalMillis;
     }
