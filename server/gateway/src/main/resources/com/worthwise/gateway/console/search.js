@@ -15,9 +15,7 @@ export async function runSearch(sendRequest) {
     const body = JSON.stringify({
       query: getElement("query").value,
       mode: getElement("mode").value,
-      principals: getElement("principals")
-        .value.split(",")
-        .map((principal) => principal.trim()),
+      principals: parsePrincipals(getElement("principals").value),
     });
     const response = await sendRequest(
       `${workspacePath}/search`,
@@ -42,6 +40,18 @@ function formatWorkspacePath(workspaceId) {
     throw new Error(`A workspace ID cannot be "${workspaceId}".`);
   }
   return `/v1/workspaces/${encodeURIComponent(workspaceId)}`;
+}
+
+/** Accepts principals that are separated by commas, or a JSON array, whose strings may contain commas. */
+function parsePrincipals(text) {
+  if (!/^\s*\[\s*"/.test(text)) {
+    return text.split(",").map((principal) => principal.trim());
+  }
+  try {
+    return JSON.parse(text);
+  } catch (error) {
+    throw new Error(`The list of principals is not JSON: ${error.message}`);
+  }
 }
 
 /** Adds `filter` to the JSON object `body` as text: a parsed value would have rounded numbers and no repeated key. */

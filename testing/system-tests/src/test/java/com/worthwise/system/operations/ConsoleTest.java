@@ -282,6 +282,23 @@ final class ConsoleTest {
     }
 
     @Test
+    void searchesAsAPrincipalThatContainsAComma() {
+        putSearchable("directory", "a", DocumentWrite.ofText("whole").withReaders(List.of("cn=ann,ou=sales")));
+        putSearchable("directory", "b", DocumentWrite.ofText("part").withReaders(List.of("ou=sales")));
+        signInAsAdministrator();
+
+        findElement("#principals").clear();
+        findElement("#principals").sendKeys("[\"cn=ann,ou=sales\"]");
+        submitSearch("directory", "any");
+
+        waitForText("#results", text -> text.contains(" hit"));
+        assertThat(readText("#results")).contains("1 hit").endsWith("whole");
+
+        findElement("#principals").sendKeys(Keys.BACK_SPACE, Keys.ENTER);
+        waitForText("#results", text -> text.startsWith("The list of principals is not JSON"));
+    }
+
+    @Test
     void namesACharacterThatNoKeyHas() {
         signIn("\u201C" + cluster.readClusterFile().readApiKey());
 
