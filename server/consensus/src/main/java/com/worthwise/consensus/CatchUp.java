@@ -37,6 +37,8 @@ final class CatchUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final Duration REPLAY_CONFLICT_RETRY_DELAY = Duration.ofSeconds(1);
+
     /** After this many consecutive failures of a state copy, the status names their cause. */
     private static final int REPORTED_FAILURE_COUNT = 30;
 
@@ -53,6 +55,7 @@ final class CatchUp {
     private LogPosition knownCommitted = LogPosition.getDefaultInstance();
     private long copiedStateBytes;
     private String splitWaitReason = "";
+    private String replayWaitReason = "";
     private long failureCount;
     private String lastFailureMessage = "";
     private boolean cancelled;
@@ -86,6 +89,21 @@ final class CatchUp {
         copyLog(Math.min(content.getLastIndex(), target.getIndex()));
     }
 
+    /** Replaces {@link #start} for a replica that has its log: copies state until it includes the entry of {@code conflict}. */
+    void startStateCopy(StateMachine.ReplayConflict conflict) {
+        replayWaitReason =
+                "entry " + conflict.index() + " may have been acknowledged, but its outcome is unknown, because "
+                        + conflict.cause()
+                        + ": start every member, or apply the entries from there with new versions with `recover --partition "
+                        + context.groupId() + " --accept-data-loss`";
+        LOGGER.error("not serving: {}: {}", context.describeReplica(), replayWaitReason);
+        copyState(
+                content.getSnapshot().toBuilder()
+                        .setStateIndex(conflict.index())
+                        .build(),
+                this::finishWhenDurable);
+    }
+
     void cancelCatchUp() {
         cancelled = true;
         state.setAwaitingCopy(false);
@@ -103,6 +121,9 @@ final class CatchUp {
         }
         if (waitingForSpace) {
             return "waiting for free disk space to copy the state of other replicas";
+        }
+        if (!replayWaitReason.isEmpty()) {
+            return replayWaitReason;
         }
         if (failureCount >= REPORTED_FAILURE_COUNT) {
             return (isOnlyMember()
@@ -295,6 +316,7 @@ final class CatchUp {
         long elapsedNanos = host.environment.getClock().getMonotonicNanos() - requestNanos;
         return Collections.max(List.of(
                 response.getDamaged() ? RetryPolicy.FOREGROUND.firstDelay() : Duration.ZERO,
+                response.getDamaged() && !replayWaitReason.isEmpty() ? REPLAY_CONFLICT_RETRY_DELAY : Duration.ZERO,
                 host.copyThrottle.chargeUnits((long) (share * batchBytes), requestNanos),
                 host.recoveryThrottle.chargeUnits((long) (share * elapsedNanos), requestNanos)));
     }

@@ -13,6 +13,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,12 @@ final class CopySource {
             ByteString query,
             CompletableFuture<ReadRowsResponse> response) {
         boolean advancing = !state.isAwaitingCopy() && !context.getContent().isEmpty();
+        Collection<ByteString> commands =
+                state.listUnappliedCommands(context.getContent()).values();
+        // The entries after damage in the WAL can still join the log.
+        long lastIndex = Math.max(
+                context.getContent().getLastIndex(),
+                context.log().getLostPosition().getIndex());
         CompletableFuture<ReadRowsResponse> read = CompletableFuture.supplyAsync(
                 () -> {
                     ReadRowsResponse.Builder answers = ReadRowsResponse.newBuilder();
@@ -104,6 +111,8 @@ final class CopySource {
                                 .readRepairRows(query)
                                 .ifPresent(rows -> answers.addAnswersBuilder().setRows(rows));
                     }
+                    factory.describeLog(commands, lastIndex, query)
+                            .ifPresent(rows -> answers.addAnswersBuilder().setRows(rows));
                     return answers.build();
                 },
                 context.host().environment.getBackgroundExecutor());

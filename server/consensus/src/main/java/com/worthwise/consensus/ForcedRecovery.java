@@ -9,6 +9,7 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
+import java.util.Collection;
 import java.util.List;
 
 /** Rewrites the log of a replica that continues without the other voters. The replica must take no part in Raft. */
@@ -21,8 +22,15 @@ final class ForcedRecovery {
     /**
      * Durably commits the whole log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a
      * membership of this replica alone.
+     *
+     * @param repeatedCommands commands of the log that the caller skips there. They are salvaged before those after the gap.
      */
-    static void makeSoleVoter(ReplicaContext context, ReplicaState state, int highestKnownTerm, RecoveryStep step) {
+    static void makeSoleVoter(
+            ReplicaContext context,
+            ReplicaState state,
+            int highestKnownTerm,
+            RecoveryStep step,
+            Collection<ByteString> repeatedCommands) {
         ReplicaLog log = context.log();
         List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
@@ -34,6 +42,7 @@ final class ForcedRecovery {
                 term,
                 state.machine.createForcedRecoveryCommand(
                         step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()));
+        repeatedCommands.forEach(command -> appendCommand(context, term, state.machine.createSalvagedCommand(command)));
         for (Entry entry : salvagedEntries) {
             if (entry.getIndex() > coveredIndex && entry.hasCommand()) {
                 appendCommand(context, term, state.machine.createSalvagedCommand(entry.getCommand()));

@@ -33,6 +33,8 @@ import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -326,9 +328,39 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         }
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
-        ForcedRecovery.makeSoleVoter(context, state, Math.max(content.getTerm(), step.getForceAfterTerm()), step);
+        int highestKnownTerm = Math.max(content.getTerm(), step.getForceAfterTerm());
+        findReplayConflict()
+                .ifPresentOrElse(
+                        conflict -> recoverFromConflict(conflict.index(), highestKnownTerm, step),
+                        () -> ForcedRecovery.makeSoleVoter(context, state, highestKnownTerm, step, List.of()));
         markTrusted();
         resumeRaft();
+    }
+
+    /**
+     * Moves the commands from {@code conflictIndex} behind the recovery command, so that they get unused versions. The snapshot that
+     * skips the originals is stored last: after an earlier crash, the replica waits at the same conflict.
+     */
+    private void recoverFromConflict(long conflictIndex, int highestKnownTerm, RecoveryStep step) {
+        NavigableMap<Long, ByteString> commands = state.listUnappliedCommands(content);
+        long lastIndex = content.getLastIndex();
+        ForcedRecovery.makeSoleVoter(
+                context,
+                state,
+                highestKnownTerm,
+                step,
+                commands.tailMap(conflictIndex).values());
+        commands.headMap(conflictIndex).forEach((index, command) -> {
+            applyingIndex = index;
+            state.machine.applyCommand(index, command);
+        });
+        state.database.flush();
+        context.log().storeSnapshot(content.createManifest(lastIndex, state.machine.getAppliedIndex()));
+        context.log().syncNow();
+    }
+
+    private Optional<StateMachine.ReplayConflict> findReplayConflict() {
+        return state.machine.findReplayConflict(() -> state.listUnappliedCommands(content));
     }
 
     @Override
@@ -516,6 +548,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             startCatchUp(context.self().getAddress(), Positions.FIRST, this::resumeRaft, this::resumeRaft);
             return;
         }
+        Optional<StateMachine.ReplayConflict> conflict = findReplayConflict();
+        if (conflict.isPresent()) {
+            copyStatePastConflict(conflict.get());
+            return;
+        }
         engine = new RaftEngine(context, links, contacts, leadership.readBarrier, this);
         if (stopping) {
             engine.forbidCampaigns();
@@ -527,6 +564,23 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 content.getTerm(),
                 content.getLastIndex());
         setServing(true);
+    }
+
+    private void copyStatePastConflict(StateMachine.ReplayConflict conflict) {
+        stopAllPhases("the replica is copying state");
+        catchUp = new CatchUp(
+                context, state, stateImport, splitHandover, context.self().getAddress(), Positions.FIRST, _ -> {
+                    CatchUp finished = catchUp;
+                    // The source can have been forced to continue alone, and the other members must not form a second
+                    // group.
+                    checkStanding(List.of(), () -> {
+                        if (finished != null && finished.equals(catchUp)) {
+                            resumeRaft();
+                        }
+                    });
+                });
+        catchUp.startStateCopy(conflict);
+        publishStatus();
     }
 
     private boolean deleteIfNotMember(MemberReports reports) {

@@ -2,8 +2,10 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
@@ -11,7 +13,9 @@ import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A state machine with its database, and whether a copy has left it inconsistent. The marker of a copy is a row of the
@@ -66,6 +70,18 @@ final class ReplicaState {
 
     boolean coversSnapshot(SnapshotManifest snapshot) {
         return hasApplied(snapshot.getStateIndex());
+    }
+
+    /** Returns the commands of {@code content}, by index, that follow its snapshot and that a consistent state has not applied. */
+    NavigableMap<Long, ByteString> listUnappliedCommands(LogContent content) {
+        NavigableMap<Long, ByteString> commands = new TreeMap<>();
+        for (Entry entry : content.listEntriesAfter(
+                Math.max(content.getSnapshotIndex(), copying ? 0 : machine.getAppliedIndex()))) {
+            if (entry.hasCommand()) {
+                commands.put(entry.getIndex(), entry.getCommand());
+            }
+        }
+        return commands;
     }
 
     /** Returns true while the replica can apply no entry, because it has to copy state first. */

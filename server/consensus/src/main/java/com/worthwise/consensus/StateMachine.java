@@ -3,7 +3,10 @@ package com.worthwise.consensus;
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The replicated state of one local replica, kept in the database that {@link StateMachineFactory} was given. The host
@@ -16,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 public interface StateMachine {
     /** A split at {@code index} of the parent's log. The index is 0 if an earlier release applied it. */
     record Split(long childGroupId, long index) {}
+
+    /** The command at {@code index} depends on a row that a repair could not restore exactly, as {@code cause} describes. */
+    record ReplayConflict(long index, String cause) {}
 
     /**
      * Returns the index of the last applied command, or 0. Store it in the same write batch as the command's rows. It
@@ -62,6 +68,14 @@ public interface StateMachine {
      */
     default CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
         return CompletableFuture.completedFuture(batch);
+    }
+
+    /**
+     * Returns the first of {@code unappliedCommands}, by index, whose outcome can differ from its original one. The host calls it
+     * before the replica takes part in Raft, and then waits for a state that includes that command, or for a forced recovery.
+     */
+    default Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
+        return Optional.empty();
     }
 
     /** A member has sent {@code query} to this replica, so it has damage there. */

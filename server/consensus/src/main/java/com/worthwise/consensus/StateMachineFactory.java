@@ -6,7 +6,9 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Creates the state machines of one kind of group. */
 public interface StateMachineFactory<S extends StateMachine> {
@@ -39,5 +41,13 @@ public interface StateMachineFactory<S extends StateMachine> {
      */
     default ByteString readRepairRows(Database database, ByteString query) {
         throw new RpcException(RpcStatus.REJECTED, "this kind of group does not repair single rows");
+    }
+
+    /**
+     * Returns a further answer to {@code query}, about a member's log, which ends at {@code lastIndex}. Runs on a background thread.
+     */
+    default Optional<ByteString> describeLog(
+            Collection<ByteString> unappliedCommands, long lastIndex, ByteString query) {
+        return Optional.empty();
     }
 }

@@ -40,9 +40,11 @@ import com.worthwise.runtime.rpc.RpcHandler;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,12 @@ public final class LogService implements RoleService {
             @Override
             public ByteString readRepairRows(Database database, ByteString query) {
                 return MemberCopies.readRepairRows(database, query);
+            }
+
+            @Override
+            public Optional<ByteString> describeLog(
+                    Collection<ByteString> unappliedCommands, long lastIndex, ByteString query) {
+                return Optional.of(MemberCopies.describeLog(unappliedCommands, lastIndex, query));
             }
         });
         registerHandlers();

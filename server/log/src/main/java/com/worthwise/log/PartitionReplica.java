@@ -38,8 +38,11 @@ import com.worthwise.runtime.disk.ScrubPass;
 import com.worthwise.runtime.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,6 +206,11 @@ final class PartitionReplica implements StateMachine {
     @Override
     public CompletableFuture<ByteString> completeCopyBatch(ByteString batch, RepairSource source) {
         return CopyRepair.completeBatch(batch, addTextStores(source), group.getEventLoop());
+    }
+
+    @Override
+    public Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
+        return state.findReplayConflict(unappliedCommands);
     }
 
     /** The leader checks its own copy at once, because its hints tell all replicas that a text is lost. */

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
@@ -17,6 +18,7 @@ import org.pcollections.TreePMap;
 final class DatabaseContents implements SimulatedDisk.Contents {
     Rows flushedRows = new Rows(TreePMap.empty(), 0);
     boolean corrupt;
+    boolean randomFlushEnabled = true;
     /** Each put stores a new array, so the identity of a value stands for one version of one row. */
     final Set<byte[]> damagedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -92,6 +94,13 @@ final class DatabaseContents implements SimulatedDisk.Contents {
             output.writeBytes(row.getValue());
         });
         return output.toByteArray();
+    }
+
+    void corruptRows(BiPredicate<byte[], byte[]> selector) {
+        flushedRows
+                .streamRows()
+                .filter(row -> selector.test(row.getKey(), row.getValue()))
+                .forEach(row -> damagedValues.add(row.getValue()));
     }
 
     void corruptRow(RandomGenerator random) {

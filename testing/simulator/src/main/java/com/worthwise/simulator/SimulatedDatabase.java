@@ -43,7 +43,7 @@ final class SimulatedDatabase implements Database {
     public void write(WriteBatch batch) {
         checkOpen();
         volume.beginOperation(0);
-        if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0) {
+        if (random.nextInt(MEAN_WRITES_PER_FLUSH) == 0 && contents.randomFlushEnabled) {
             flush();
         }
         dirty = true;

@@ -2,6 +2,7 @@ package com.worthwise.simulator;
 
 import com.worthwise.storage.file.Volume;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 
 /** The contents and the faults of one machine's disk, which outlive its processes. A new instance is empty. */
@@ -63,6 +64,16 @@ public final class SimulatedDisk {
      */
     public void corruptRow(String path, RandomGenerator random) {
         ((DatabaseContents) getContents(path)).corruptRow(random);
+    }
+
+    /** Like {@link #corruptRow}, for each flushed row whose key and value {@code selector} accepts. */
+    public void corruptRows(String path, BiPredicate<byte[], byte[]> selector) {
+        ((DatabaseContents) getContents(path)).corruptRows(selector);
+    }
+
+    /** Makes the database at {@code path} flush only on request, so that a crash loses all later writes. */
+    public void disableRandomFlush(String path) {
+        ((DatabaseContents) getContents(path)).randomFlushEnabled = false;
     }
 
     /** Returns the bytes of a file, or the flushed keys and values of a database. */

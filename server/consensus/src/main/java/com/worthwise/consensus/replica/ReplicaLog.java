@@ -169,6 +169,12 @@ public final class ReplicaLog {
                 .setHardState(createHardState(term)));
     }
 
+    /** Replaces only the entries through {@code snapshot}, whose state must be flushed. */
+    public void storeSnapshot(SnapshotManifest snapshot) {
+        storedSnapshot = snapshot;
+        appendRecord(WalRecord.newBuilder().setSnapshot(snapshot));
+    }
+
     /** Returns the index through which the entries are durable. */
     public long getDurableIndex() {
         forgetSyncedEntries();

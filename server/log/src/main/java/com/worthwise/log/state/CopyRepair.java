@@ -100,6 +100,9 @@ public final class CopyRepair {
             }
             TextRepair.logLoss(document.getKey(), version);
         }
+        if (document.getRow().getLost() && LostSources.hasLostSources(row)) {
+            requireReplayCheck(copies);
+        }
         if (row.getSourcesLost()) {
             LOGGER.error(
                     "a document was restored without its source versions; if it had any, import it with --overwrite: workspaceId={} documentId={}",
@@ -122,6 +125,9 @@ public final class CopyRepair {
             requireState(newer.get());
             row = Optional.of(newer.get().getWorkspace());
         }
+        if (row.map(WorkspaceRow::getReconstructed).orElse(true)) {
+            requireReplayCheck(copies);
+        }
         if (row.isPresent()) {
             batch.addWorkspacesBuilder().setKey(workspace.getKey()).setRow(row.get());
         } else if (copies.isExhaustive()) {
@@ -136,6 +142,13 @@ public final class CopyRepair {
         } else {
             throw copies.createWaitingException(workspace.getKey());
         }
+    }
+
+    /** The batch now has a row that differs from the one to which the entries in the members' logs can have been applied. */
+    private void requireReplayCheck(MemberCopies copies) {
+        batch.getSourcePositionBuilder()
+                .setReplayCheckIndex(
+                        Math.max(batch.getSourcePosition().getReplayCheckIndex(), copies.getLastLogIndex()));
     }
 
     /** The batch now reflects {@code state}, so the copy must not end before it. */

@@ -33,7 +33,7 @@ final class LostSources {
                 && SourceOrder.findHighestSourceVersion(row).isEmpty();
     }
 
-    private static boolean hasLostSources(DocumentRow row) {
+    static boolean hasLostSources(DocumentRow row) {
         return row.getLost() || row.getSourcesLost();
     }
 }

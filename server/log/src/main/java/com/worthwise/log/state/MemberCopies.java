@@ -3,18 +3,22 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RepairSource;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.LogCommandChange;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What the members of a partition can read of one document or workspace. Immutable. */
 public final class MemberCopies {
@@ -74,13 +79,14 @@ public final class MemberCopies {
                         () -> rows.setVersionIndexed(
                                 snapshot.getValue(LogTables.CHANGES, LogTables.encodeLong(query.getVersion()))
                                         != null));
-                tryRead(
-                        rows,
-                        () -> rows.addAllTextReplicas(reader.readPartition().getShardsList().stream()
-                                .filter(shard ->
-                                        shard.getStore() == Role.TEXT && KeyRanges.containsKey(shard.getRange(), key))
-                                .flatMap(shard -> shard.getReplicasList().stream())
-                                .toList()));
+                tryRead(rows, () -> {
+                    PartitionDescriptor partition = reader.readPartition();
+                    rows.addAllTextReplicas(selectTextReplicas(partition.getShardsList(), key));
+                    partition
+                            .getTransitionsList()
+                            .forEach(transition -> rows.addAllTargetTextReplicas(
+                                    selectTextReplicas(transition.getTargetsList(), key)));
+                });
                 tryRead(rows, () -> readText(snapshot, key.toByteArray()).ifPresent(rows::setPageText));
                 tryRead(
                         rows,
@@ -89,6 +95,30 @@ public final class MemberCopies {
             }
         }
         return rows.build().toByteString();
+    }
+
+    /** Answers a member's query with what the log adds to a database, whose shard table can be as old as its last flush. */
+    public static ByteString describeLog(
+            Collection<ByteString> unappliedCommands, long lastIndex, ByteString queryBytes) {
+        ByteString key =
+                LogTables.parseMessage(RepairQuery.parser(), queryBytes).getKey();
+        RepairRows.Builder rows = RepairRows.newBuilder().setLastLogIndex(lastIndex);
+        for (ByteString command : unappliedCommands) {
+            rows.addAllTargetTextReplicas(selectTextReplicas(
+                    LogTables.parseMessage(LogCommandChange.parser(), command)
+                            .getChange()
+                            .getPrepareTransition()
+                            .getTargetsList(),
+                    key));
+        }
+        return rows.build().toByteString();
+    }
+
+    private static List<Replica> selectTextReplicas(List<ShardDescriptor> shards, ByteString key) {
+        return shards.stream()
+                .filter(shard -> shard.getStore() == Role.TEXT && KeyRanges.containsKey(shard.getRange(), key))
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .toList();
     }
 
     private static Optional<ByteString> readText(Database.Snapshot snapshot, byte[] key) {
@@ -148,6 +178,19 @@ public final class MemberCopies {
                 .max(Comparator.comparingLong(copy -> copy.getPosition().getAppliedIndex()))
                 .map(RepairRows::getTextReplicasList)
                 .orElse(List.of());
+    }
+
+    /** Returns {@link #listTextReplicas} and the replicas that can have succeeded them in a split or move. */
+    List<Replica> listTextReplicasWithTargets() {
+        return Stream.concat(
+                        listTextReplicas().stream(),
+                        copies.stream().flatMap(copy -> copy.getTargetTextReplicasList().stream()))
+                .distinct()
+                .toList();
+    }
+
+    long getLastLogIndex() {
+        return copies.stream().mapToLong(RepairRows::getLastLogIndex).reduce(0, Math::max);
     }
 
     boolean hasCompleteDocument() {

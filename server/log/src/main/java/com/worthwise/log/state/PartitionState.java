@@ -2,6 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
+import com.worthwise.consensus.StateMachine.ReplayConflict;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
@@ -25,12 +26,17 @@ import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +64,9 @@ public final class PartitionState {
     private CatchUpProgress copyProgress = new CatchUpProgress();
     private double copyBacklogShare;
     private BacklogSummary backlogSummary;
+
+    /** The last entry that has passed {@link #findReplayConflict}. */
+    private long checkedIndex;
 
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
@@ -98,9 +107,10 @@ public final class PartitionState {
         PositionRow position = advancePosition(index, command).build();
         WriteResponse.Builder response = WriteResponse.newBuilder();
         if (command.getOperationsCount() > 0) {
-            int doneCount = applied.position().getPartialIndex() == index
-                    ? applied.position().getPartialOperationCount()
-                    : 0;
+            if (index <= applied.position().getReplayCheckIndex()) {
+                prepareReplay(index, command);
+            }
+            int doneCount = countAppliedOperations(index);
             while (doneCount < command.getOperationsCount()) {
                 doneCount = applyOperations(command, doneCount, position, response);
             }
@@ -118,6 +128,48 @@ public final class PartitionState {
         return response.build();
     }
 
+    /** Returns the first of {@code unappliedCommands} that fails a {@link ReplayCheck}. */
+    public Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
+        long lastIndex = applied.position().getReplayCheckIndex();
+        if (lastIndex == 0) {
+            return Optional.empty();
+        }
+        ReplayCheck check = new ReplayCheck(database);
+        for (Map.Entry<Long, ByteString> entry :
+                unappliedCommands.get().headMap(lastIndex, true).entrySet()) {
+            long index = entry.getKey();
+            Optional<String> cause = check.findConflict(
+                    LogTables.parseMessage(LogCommand.parser(), entry.getValue()), countAppliedOperations(index));
+            if (cause.isPresent()) {
+                return Optional.of(new ReplayConflict(index, cause.get()));
+            }
+            checkedIndex = index;
+        }
+        return Optional.empty();
+    }
+
+    /** Restores the altered rows that {@code command} has hints for. Throws CORRUPT for a conflict in an entry that arrived after the check. */
+    private void prepareReplay(long index, LogCommand command) {
+        ReplayCheck check = new ReplayCheck(database);
+        Optional<String> cause = check.findConflict(command, countAppliedOperations(index));
+        if (index > checkedIndex && cause.isPresent()) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT, "cannot apply index=" + index + ", because " + cause.get(), null);
+        }
+        if (check.hasHintedRows()) {
+            check.writeHintedRows();
+            // The higher version also rejects the altered rows that a running load step has read.
+            versionMap.resetState(applied.getAppliedVersion() + 1);
+            listener.onVersionMapReset();
+        }
+    }
+
+    private int countAppliedOperations(long index) {
+        return applied.position().getPartialIndex() == index
+                ? applied.position().getPartialOperationCount()
+                : 0;
+    }
+
     /** Applies operations from {@code startIndex} in one write batch, and returns the index after the last. */
     private int applyOperations(
             LogCommand command, int startIndex, PositionRow entryPosition, WriteResponse.Builder response) {
@@ -133,6 +185,7 @@ public final class PartitionState {
         }
         if (endIndex < command.getOperationsCount()) {
             position.setAppliedIndex(applied.position().getAppliedIndex())
+                    .setReplayCheckIndex(applied.position().getReplayCheckIndex())
                     .setPartialIndex(entryPosition.getAppliedIndex())
                     .setPartialOperationCount(endIndex);
         }
@@ -404,7 +457,9 @@ public final class PartitionState {
             throw new IllegalStateException(
                     "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");
         }
+        long replayCheckIndex = applied.position().getReplayCheckIndex();
         PositionRow position = applied.position().toBuilder()
+                .setReplayCheckIndex(index < replayCheckIndex ? replayCheckIndex : 0)
                 .clearPartialIndex()
                 .clearPartialOperationCount()
                 .build();
@@ -431,7 +486,10 @@ public final class PartitionState {
         writeBatch(
                 childDatabase,
                 batch,
-                position.toBuilder().setAppliedIndex(CHILD_APPLIED_INDEX).build());
+                position.toBuilder()
+                        .setAppliedIndex(CHILD_APPLIED_INDEX)
+                        .clearReplayCheckIndex()
+                        .build());
     }
 
     private static void writeBatch(Database target, WriteBatch batch, PositionRow position) {

@@ -39,6 +39,7 @@ final class StateCopy {
                 .setCompleteVersion(position.getAppliedVersion())
                 .setMinSourceIndex(position.getAppliedIndex())
                 .setMinSourceVersion(position.getAppliedVersion())
+                .setReplayCheckIndex(position.getReplayCheckIndex())
                 .build();
     }
 
@@ -85,10 +86,11 @@ final class StateCopy {
                     LogTables.CONTROL,
                     LogTables.PARTITION_KEY,
                     copied.getPartition().toByteArray());
+            PositionRow.Builder position = copied.getSourcePosition().toBuilder();
+            position.setReplayCheckIndex(
+                    cursor.getReplayCheckIndex() > position.getAppliedIndex() ? cursor.getReplayCheckIndex() : 0);
             batch.put(
-                    LogTables.CONTROL,
-                    LogTables.POSITION_KEY,
-                    copied.getSourcePosition().toByteArray());
+                    LogTables.CONTROL, LogTables.POSITION_KEY, position.build().toByteArray());
             batch.delete(LogTables.CONTROL, LogTables.COPY_KEY);
         } else {
 
@@ -139,6 +141,7 @@ final class StateCopy {
         PositionRow source = copied.getSourcePosition();
         return cursor.toBuilder()
                 .setAfterVersion(copied.getThroughVersion())
+                .setReplayCheckIndex(Math.max(cursor.getReplayCheckIndex(), source.getReplayCheckIndex()))
                 .setMinSourceIndex(Math.max(
                         cursor.getMinSourceIndex(), Math.max(source.getAppliedIndex(), copied.getRepairIndex())))
                 .setMinSourceVersion(Math.max(

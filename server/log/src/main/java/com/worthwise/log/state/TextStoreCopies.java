@@ -43,10 +43,16 @@ public final class TextStoreCopies implements RepairSource {
             boolean rowMissing = copies.findDocument().isEmpty();
             // Only a member has the row's source versions, so a store does not replace one that may still supply it.
             return LogTables.isWorkspaceKey(query.getKey())
-                            || (rowMissing && !copies.isComplete())
+                            || (rowMissing
+                                    && (!copies.isComplete()
+                                            || copies.findSupersedingState().isPresent()))
                             || copies.hasCompleteDocument()
                     ? CompletableFuture.completedFuture(answers)
-                    : addStoreAnswers(answers, copies.listTextReplicas(), query, rowMissing);
+                    : addStoreAnswers(
+                            answers,
+                            rowMissing ? copies.listTextReplicasWithTargets() : copies.listTextReplicas(),
+                            query,
+                            rowMissing);
         });
     }
 
@@ -76,7 +82,10 @@ public final class TextStoreCopies implements RepairSource {
                                         IntStream.range(0, replicas.size())
                                                 .mapToObj(index -> documents
                                                         .get(index)
-                                                        .map(TextStoreCopies::createAnswer)
+                                                        .map(document -> createAnswer(
+                                                                rowMissing
+                                                                        ? rewindPatches(document, query.getVersion())
+                                                                        : document))
                                                         .orElseGet(() -> createSilentAnswer(replicas.get(index)))))
                                 .toList(),
                         memberAnswers.complete()
@@ -89,6 +98,16 @@ public final class TextStoreCopies implements RepairSource {
         return documents.stream()
                 .flatMap(Optional::stream)
                 .anyMatch(document -> document.getKind() == Change.Kind.DOCUMENT_TOMBSTONE);
+    }
+
+    /**
+     * Returns {@code document} at {@code version} if its text is no newer, so that it has been live with that text ever since. Its
+     * title, readers and attributes can be newer, and the replay of the later entries ends at the same values.
+     */
+    private static Change rewindPatches(Change document, long version) {
+        return document.hasHeader() && document.getTextVersion() <= version && version < document.getVersion()
+                ? document.toBuilder().setVersion(version).build()
+                : document;
     }
 
     private static Answer createSilentAnswer(Replica replica) {

@@ -18,7 +18,7 @@ final class WorkspaceReconstruction {
 
     WorkspaceReconstruction(WorkspaceRow stored, List<CopyBatch.IndexEntry> entries) {
         this.stored = stored;
-        row = stored.toBuilder();
+        row = stored.toBuilder().setReconstructed(true);
         entries.stream()
                 .filter(entry -> entry.getVersion() > stored.getLatestVersion())
                 .forEach(this::addEntry);

@@ -1,0 +1,212 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Damages a flushed row on every log replica after a crash, so that later entries are replayed against its replacement. */
+class DamagedRowReplaySimulationTest {
+    private static final String FLUSHED_TITLE = "flushed title";
+    private static final List<String> FEW_READERS = List.of("ann");
+
+    /** A row with these readers is too large for a hint. */
+    private static final List<String> MANY_READERS =
+            IntStream.range(0, 500).mapToObj("user:%050d"::formatted).toList();
+
+    private final SimulatedApi api =
+            new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "store.retirement_grace", "3s"));
+    private final SimulatedCluster cluster = api.cluster;
+    private final TestWorkspace workspace = api.workspace;
+    private final TestWorkspace otherWorkspace = new TestWorkspace(api.client, "other");
+    private final List<String> logNodes = cluster.listNodes("log");
+    private long lastVersion;
+
+    @Test
+    void patchWithoutAHintIsReplayedOnTheRowOfATextStore() {
+        putAndFlushPage(MANY_READERS);
+        workspace.patchDocument("page", Map.of("title", "new title")).requireSuccess();
+
+        crashWithDamagedPage();
+
+        assertOriginalOutcomes();
+        assertPageField("title", "new title");
+        assertPageField("text", "page text");
+        workspace.verifyStores();
+    }
+
+    @Test
+    void hintOfARefusedWriteRestoresTheSourceVersions() {
+        workspace
+                .putDocument("large", Map.of("text", "large text", "title", FLUSHED_TITLE, "readers", MANY_READERS))
+                .requireSuccess();
+        putAndFlushPage(FEW_READERS);
+        // The replay of this entry finds the damage, so no replica applies the next one first.
+        workspace.patchDocument("large", Map.of("title", "new title")).requireSuccess();
+        workspace
+                .patchDocument("page", Map.of("title", "old title", "source_version", 4))
+                .requireStatus(409);
+
+        crashWithDamagedPage();
+
+        assertOriginalOutcomes();
+        patchWithSourceVersion();
+    }
+
+    @Test
+    void unconditionalDeleteOfALostRowIsReplayed() {
+        putAndFlushPage(MANY_READERS);
+        workspace.deleteDocument("page").requireSuccess();
+
+        crashWithDamagedPage();
+
+        assertOriginalOutcomes();
+        workspace.getDocument("page").requireStatus(404);
+    }
+
+    @Test
+    @ExpectedToFail("Only the damaged row had the source versions that decided the patch")
+    void versionedPatchWithoutAHintAffectsOnlyItsPage() {
+        putAndFlushPage(MANY_READERS);
+        patchWithSourceVersion();
+
+        crashWithDamagedPage();
+
+        assertOriginalOutcomes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unknownOutcomeWaitsForARecoveryThatReusesNoVersion(boolean crashesAfterRecovery) {
+        putAndFlushPage(MANY_READERS);
+        long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
+        patchWithSourceVersion();
+
+        crashWithDamagedPage();
+        otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "documentId=page");
+        restartLogNodes();
+        otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
+
+        cluster.callNode(
+                logNodes.getFirst(),
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder()
+                        .setPartitionId(Long.parseLong(findDatabasePath().replaceAll("\\D", "")))
+                        .build());
+        if (crashesAfterRecovery) {
+            logNodes.forEach(cluster::killNode);
+            startLogNodes();
+        }
+        cluster.waitFor(Duration.ofSeconds(30));
+        cluster.getOperator().waitUntilHealthy();
+
+        assertThat(readOtherVersion("earlier")).isEqualTo(earlierVersion);
+        assertThat(readOtherVersion("kept")).isGreaterThan(lastVersion);
+        otherWorkspace.getDocument("deleted").requireStatus(404);
+        assertThat(otherWorkspace.searchAllChunks().listHitValues("document_id"))
+                .containsOnly("earlier", "kept");
+        workspace.verifyStores();
+        otherWorkspace.verifyStores();
+    }
+
+    @Test
+    void rowIsRestoredFromTheTextReplicasOfAnUnflushedSplit() {
+        IntStream.range(0, 20).forEach(index -> workspace.putText("d" + index, "text " + index));
+        putAndFlushPage(MANY_READERS);
+        // The replay of this entry finds the damage, so no replica applies the split first.
+        workspace.deleteDocument("page", "If-Match", "\"1\"").requireStatus(412);
+        api.splitShard("text");
+        cluster.waitFor(Duration.ofSeconds(15));
+
+        crashWithDamagedPage();
+
+        assertPageField("text", "page text");
+        workspace.verifyStores();
+    }
+
+    private void putAndFlushPage(List<String> readers) {
+        workspace
+                .putDocument(
+                        "page",
+                        Map.of("text", "page text", "title", FLUSHED_TITLE, "readers", readers, "source_version", 5))
+                .requireSuccess();
+        api.waitUntilSettled();
+        restartLogNodes();
+        logNodes.forEach(node -> getDisk(node).disableRandomFlush(findDatabasePath()));
+    }
+
+    private void patchWithSourceVersion() {
+        workspace
+                .patchDocument("page", Map.of("title", "new title", "source_version", 6))
+                .requireSuccess();
+    }
+
+    /** A graceful stop flushes the databases. */
+    private void restartLogNodes() {
+        cluster.waitFor(Duration.ofSeconds(2));
+        cluster.stopNodes(logNodes);
+        startLogNodes();
+    }
+
+    private void startLogNodes() {
+        logNodes.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(30));
+    }
+
+    /** Precedes the crash with writes whose outcomes depend on the version counter. */
+    private void crashWithDamagedPage() {
+        BiPredicate<byte[], byte[]> selector =
+                (_, value) -> new String(value, StandardCharsets.ISO_8859_1).contains(FLUSHED_TITLE);
+        long version = otherWorkspace.putText("deleted", "secret text");
+        otherWorkspace
+                .deleteDocument("deleted", "If-Match", "\"" + version + "\"")
+                .requireSuccess();
+        lastVersion = otherWorkspace.putText("kept", "kept text");
+        api.waitUntilSettled();
+        logNodes.forEach(cluster::killNode);
+        logNodes.forEach(node -> getDisk(node).corruptRows(findDatabasePath(), selector));
+        startLogNodes();
+        assertThat(cluster.sumCounter("worthwise.raft.corruptions")).isEqualTo(logNodes.size());
+    }
+
+    private void assertOriginalOutcomes() {
+        otherWorkspace.getDocument("deleted").requireStatus(404);
+        assertThat(readOtherVersion("kept")).isEqualTo(lastVersion);
+    }
+
+    private void assertPageField(String name, String expected) {
+        assertThat(workspace.getDocument("page").requireSuccess().path(name).asText())
+                .isEqualTo(expected);
+    }
+
+    private long readOtherVersion(String documentId) {
+        return otherWorkspace
+                .getDocument(documentId)
+                .requireSuccess()
+                .path("version")
+                .asLong();
+    }
+
+    private String findDatabasePath() {
+        return getDisk(logNodes.getFirst()).listPaths().stream()
+                .filter(path -> path.matches("raft/state/[1-9]\\d*"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private SimulatedDisk getDisk(String node) {
+        return api.simulation.getDisk(SimulatedCluster.getAddress(node));
+    }
+}
