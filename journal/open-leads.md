@@ -15,6 +15,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
+- If a restarting embedder answers 404, a [trial](bug-refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
+- With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
 - `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
   replicas on 3 cores of an overloaded machine, the reported lag had a p99 of 21 s, and once reached 107 s after faults. On a quiet machine the p99 was 2.2 s,
   with and without commits. `GET W` does not include that lag.
@@ -27,6 +29,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
+- Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes. A late reopening's `If-Match` may also name a deletion after a restore.
+- The console may show a healthy embedder that answers 500 with a long `Retry-After`.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 - A search with `min_version` may hold its reserved memory while it waits.
 - A paused upload may be the one request that exceeds its share of memory, so that [another tenant's largest requests](bug-paused-uploads-refuse-large-requests.md) get 429.

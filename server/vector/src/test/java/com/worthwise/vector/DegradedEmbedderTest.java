@@ -415,6 +415,24 @@ class DegradedEmbedderTest {
     }
 
     @Test
+    @ExpectedToFail("Each trial ends before it has separated the refused chunk from its batch")
+    void refusedChunkWhoseProbesAreRefusedStopsNoOtherPageOfItsWorkspace() {
+        EmbeddingException refusal = new EmbeddingException(Kind.CONFIGURATION, "refused");
+        cluster.embedder.faults = _ -> refusal;
+        cluster.getReplica(2).node.kill();
+        cluster.log.putDocument("w", "early", "early text");
+        cluster.runFor(5000);
+        putFailingPage(1);
+        cluster.importDocuments("w", 29, 1);
+        cluster.runFor(45_000);
+
+        cluster.embedder.faults = inputs -> isProbe(inputs) || hasFailingInput(inputs) ? refusal : null;
+        cluster.runFor(600_000);
+
+        assertThat(cluster.listHashes(1, "w")).hasSize(30);
+    }
+
+    @Test
     @ExpectedToFail("A probe that fails as in an outage starts no trial")
     void serverThatAnswersOnlyProbesWithStatus500EmbedsAgainAfterAnOutage() {
         EmbeddingException failure = new EmbeddingException(Kind.INPUT, "failed", null, 500);
