@@ -12,13 +12,7 @@
 **Cause.** The recovery renumbers the writes, and these conditions were compared with the new versions. A large row has no hint with the old one.
 In the last case, the delete copied absent readers from its hint as an empty list.
 
-**Fix.** A row that a salvaged command writes records a lower bound of its original version: the highest version that a hint has shown, plus the changes since. A condition
-between that bound and its own command's hint version names the row. A workspace's deletion must also equal its hint. The hint alone would have let a deletion
-that a concurrent put had overtaken delete the workspace.
-
-**Limits,** by reading. The bound is too low while every command since the gap overlapped another, or after a dropped write. A refused write whose condition is just below
-the right version can then apply. It is too high once a write applies that at first changed nothing, and these conditional writes can then be dropped as before.
+**Fix.** The leader records each condition's result in the entry. The first fix, 681517da, estimated the old versions and
+[applied refused deletions](bug-refused-deletions-apply-after-a-recovery.md); that entry has the design, its cost and what stays open. A delete no longer copies absent readers.
 
 **Tests.** In `SalvagedWritesTest`: `conditional*HaveTheirOriginalOutcomes`, `repeatedDeleteLeaves*` and `workspaceDeletionThatAConcurrentWrite*`. The tester's script passes.
-
-**Cost.** One more field in the rows that such a recovery writes.

@@ -89,6 +89,7 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `ImportFailureTest.staleReadersNeither*`, `TransferFaultTest.readersOfAStaleLine*` | A line gained `field_sources`, without which it is now resent as a put and not as a patch | As strict: the assertions are the same, and the former inputs run in `tombstoneKeepsTheReaders*` and in the case `put` | None |
 | `SeedReplacementTest` | The replaced machine gets its copy of the secret in another directory, instead of under another name | The case needs a node without a history file, and a renamed secret no longer hides that file. The assertions are the same | None |
 | `SalvagedWritesTest`, `RecoveryAfterMissedSplitTest` | Their helpers apply the operations as the leader encoded them, and read the membership's index instead of assuming 1 | Equivalent, with added cases | None |
+| `SalvagedWritesTest` | Its helper adds the results of the conditions to the hints, as the leader does | Equivalent, with added cases | None |
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest`, `StoredValuesTest` and others | Added cases, new constructor arguments | Equivalent | None |
 | `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |

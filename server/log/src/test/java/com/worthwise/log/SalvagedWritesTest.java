@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.write.ConditionRecorder;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
@@ -15,12 +21,17 @@ import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that has lost an entry applies the later ones in a forced recovery. */
 final class SalvagedWritesTest {
@@ -30,6 +41,144 @@ final class SalvagedWritesTest {
 
     private final TestReplica original = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
     private final TestReplica recovered = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
+    private final ConditionRecorder conditions = new ConditionRecorder(original.state);
+
+    private record Proposal(PreparedWrite write, CompletableFuture<Boolean> applied) {}
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 100);
+    }
+
+    /** With a concurrency of 1, each conditional write that applied must also pass its condition again. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void refusedConditionalWritesNeverApply(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int concurrency = 1 + seed % 5;
+        int gapStart = random.nextInt(10);
+        int gapEnd = gapStart + random.nextInt(3);
+        List<PreparedWrite> prepared = new ArrayList<>();
+        List<Proposal> proposals = new ArrayList<>();
+        for (int index = 0; index < 60; ) {
+            int step = random.nextInt(3);
+            if (step == 0 && prepared.size() + proposals.size() < concurrency) {
+                prepared.add(original.prepareWrite(IntStream.rangeClosed(0, random.nextInt(Math.min(2, concurrency)))
+                        .mapToObj(_ -> createRandomOperation(random))
+                        .toList()));
+            } else if (step == 1 && !prepared.isEmpty()) {
+                CompletableFuture<Boolean> applied = new CompletableFuture<>();
+                proposals.add(
+                        new Proposal(proposeWrite(prepared.remove(random.nextInt(prepared.size())), applied), applied));
+            } else if (step == 2 && !proposals.isEmpty()) {
+                Proposal proposal = proposals.removeFirst();
+                List<WriteResult> results = original.applyWrite(proposal.write());
+                proposal.applied().complete(true);
+                if (index < gapStart) {
+                    recovered.applyWrite(proposal.write());
+                } else if (index == gapEnd) {
+                    applyCommand(LogCommand.newBuilder().setSkipVersions(true));
+                } else if (index > gapEnd) {
+                    checkSalvagedOutcomes(proposal.write(), results, concurrency == 1);
+                }
+                index++;
+            }
+        }
+    }
+
+    private void checkSalvagedOutcomes(PreparedWrite write, List<WriteResult> results, boolean isSerial) {
+        DocumentRow before = readRow();
+        WriteResponse response = applySalvagedWrite(write);
+        for (int index = 0; index < results.size(); index++) {
+            WriteOperation operation = write.operations().get(index);
+            Outcome expected = results.get(index).getOutcome();
+            if (expected == Outcome.VERSION_MISMATCH) {
+                assertThat(write.hints().get(index).getConditionHolds()).isFalse();
+            } else if (isSerial && expected == Outcome.APPLIED && !operation.hasPutWorkspace()) {
+                assertThat(response.getResults(index).getOutcome()).isNotEqualTo(Outcome.VERSION_MISMATCH);
+            }
+        }
+        // A hint can repeat a deletion of the workspace that was lost or dropped.
+        if (readWorkspace(original).getDeletedVersion() == 0
+                && results.stream().allMatch(result -> result.getOutcome() == Outcome.VERSION_MISMATCH)) {
+            assertThat(readRow().getHeader()).isEqualTo(before.getHeader());
+            assertThat(readRow().getReaders().getValuesList())
+                    .isSubsetOf(before.getReaders().getValuesList());
+        }
+        if (readWorkspace(original).getDeletedVersion() == 0) {
+            assertThat(readWorkspace(recovered).getDeletedVersion()).isZero();
+        }
+    }
+
+    private WriteOperation createRandomOperation(SplittableRandom random) {
+        WorkspaceRow workspace = readWorkspace(original);
+        if (Changes.isDeleted(workspace)) {
+            return Operations.createReopening(0, workspace.getDeletedVersion());
+        }
+        long version = Math.max(1, original.getAppliedVersion() - random.nextInt(3));
+        WriteOperation edit = createPlainPut(LONG_TEXT + " " + random.nextInt());
+        return switch (random.nextInt(14)) {
+            case 0 -> Operations.createPut(OTHER_KEY, "text");
+            case 1 -> Operations.createPut(Operations.createKey(1, "page"), "text");
+            case 2, 3 ->
+                createReadersPatch(IntStream.range(0, 200)
+                        .mapToObj(index -> "r".repeat(100) + index)
+                        .toArray(String[]::new));
+            case 4 -> addIfVersion(Operations.createWorkspaceDeletion(0), version);
+            case 5 -> addIfVersion(Operations.createDelete(KEY), version);
+            case 6 -> addIfVersion(createReadersPatch("alice"), version);
+            case 7 -> addIfVersion(edit, version);
+            case 8 ->
+                Operations.createDelete(KEY).toBuilder()
+                        .setRestore(Restore.newBuilder().setIfUnchangedSince(version))
+                        .build();
+            default -> edit;
+        };
+    }
+
+    private static WorkspaceRow readWorkspace(TestReplica replica) {
+        return LogTables.parseMessage(
+                WorkspaceRow.parser(), replica.state.readStoredWorkspace(Keys.getWorkspaceKey(KEY)));
+    }
+
+    @Test
+    void conditionIsUnknownWhileAnExpiredProposalCanApply() {
+        long version = original.write(Operations.createPut(KEY, "text")).getVersion();
+        PreparedWrite edit = original.prepareWrite(List.of(Operations.createPut(KEY, "edit")));
+        PreparedWrite deletion =
+                original.prepareWrite(List.of(addIfVersion(Operations.createWorkspaceDeletion(0), version)));
+        CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
+
+        proposeWrite(edit, CompletableFuture.failedFuture(new IllegalStateException("expired")));
+
+        assertThat(proposeWrite(deletion, applied).hints().getFirst().hasConditionHolds())
+                .isFalse();
+        assertThat(proposeWrite(deletion, applied).hints().getFirst().getConditionHolds())
+                .isTrue();
+    }
+
+    @Test
+    void deleteWithAnUnknownOutcomeOnlyRemovesTheReaders() {
+        salvageDeleteAfterARefusedWrite();
+
+        assertThat(readText()).isEqualTo("text");
+        assertThat(readRow().getReaders().getValuesList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("The leader records no result for a condition that depends on an unapplied write")
+    void conditionalDeleteAfterAConcurrentRefusedWriteIsKept() {
+        salvageDeleteAfterARefusedWrite();
+
+        assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    private void salvageDeleteAfterARefusedWrite() {
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = salvageWrite(Operations.createPut(KEY, "text"));
+        salvageWrite(
+                addIfVersion(Operations.createPut(KEY, "refused"), version - 1),
+                addIfVersion(Operations.createDelete(KEY), version));
+    }
 
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "true, 1000"})
@@ -276,7 +425,8 @@ final class SalvagedWritesTest {
         return salvagePreparedWrite(original.prepareWrite(List.of(operations)));
     }
 
-    private long salvagePreparedWrite(PreparedWrite write) {
+    private long salvagePreparedWrite(PreparedWrite prepared) {
+        PreparedWrite write = proposeWrite(prepared, CompletableFuture.completedFuture(true));
         List<WriteResult> results = original.applyWrite(write);
         WriteResponse response = applySalvagedWrite(write);
 
@@ -284,6 +434,16 @@ final class SalvagedWritesTest {
                 .extracting(WriteResult::getOutcome)
                 .isEqualTo(results.stream().map(WriteResult::getOutcome).toList());
         return results.getLast().getVersion();
+    }
+
+    private PreparedWrite proposeWrite(PreparedWrite write, CompletableFuture<?> proposal) {
+        conditions.startEntry();
+        List<RowHint> hints = new ArrayList<>();
+        for (WriteOperation operation : write.operations()) {
+            hints.add(conditions.recordOperation(operation, write.hints().get(hints.size()), write.hintVersion()));
+        }
+        conditions.finishEntry(proposal);
+        return new PreparedWrite(write.operations(), hints, write.hintVersion(), write.rowSizes());
     }
 
     private WriteResponse applySalvagedWrite(PreparedWrite write) {

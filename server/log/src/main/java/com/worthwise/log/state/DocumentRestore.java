@@ -100,7 +100,7 @@ final class DocumentRestore {
         }
         if (!unchanged
                 && restore.hasIfUnchangedSince()
-                && Math.max(stored.getVersion(), deletedVersion) > restore.getIfUnchangedSince()) {
+                && !VersionConditions.isUnchanged(restore, stored, deletedVersion)) {
             return WriteResult.newBuilder()
                     .setOutcome(Outcome.VERSION_MISMATCH)
                     .setVersion(stored.hasHeader() ? stored.getVersion() : 0)

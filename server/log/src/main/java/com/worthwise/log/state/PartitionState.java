@@ -191,9 +191,8 @@ public final class PartitionState {
         }
         WriteBatch batch = new WriteBatch();
         boolean purgeQueued = transaction.writeRows(batch);
-        PositionRow newPosition = position.setAppliedVersion(transaction.getLastVersion())
-                .setMinOriginalVersion(transaction.getMinOriginalVersion())
-                .build();
+        PositionRow newPosition =
+                position.setAppliedVersion(transaction.getLastVersion()).build();
         transaction.commitRows(afterVersion, () -> writeBatch(database, batch, newPosition));
         if (newPosition.getAppliedVersion() != afterVersion) {
 

@@ -2,7 +2,6 @@ package com.worthwise.log.state;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RowHint;
-import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
@@ -21,50 +20,50 @@ final class SalvagedWrites {
         return hinted.getVersion() != 0 && hinted.getLogTimeMillis() >= stored.getLogTimeMillis() ? hinted : stored;
     }
 
-    /**
-     * Returns {@code operation} with the version of {@code row} in a condition that names its version from before the recovery. A
-     * hint decides {@code if_version} instead, through {@link #selectConditionRow}.
-     */
-    static WriteOperation renumberCondition(WriteOperation operation, RowHint hint, long hintVersion, DocumentRow row) {
-        WriteOperation.Builder renumbered = operation.toBuilder();
-        if (!hint.hasDocument()
-                && isOriginalVersion(
-                        operation.getIfVersion(), row.getVersion(), row.getMinOriginalVersion(), hintVersion)) {
-            renumbered.setIfVersion(row.getVersion());
+    /** Returns {@code operation} as it applies to {@code row}. Its version condition passes only if {@code hint} proves that it did. */
+    static WriteOperation adaptOperation(WriteOperation operation, RowHint hint, DocumentRow row) {
+        if (isOutcomeUnknown(operation, hint)) {
+            StringList readers = findCertainReaders(operation, row);
+            if (!readers.equals(row.getReaders())) {
+                WriteOperation.Builder restriction = WriteOperation.newBuilder().setKey(operation.getKey());
+                restriction.getPatchBuilder().setReaders(readers);
+                return restriction.build();
+            }
         }
-        if (isOriginalVersion(
-                operation.getRestore().getIfUnchangedSince(),
-                row.getVersion(),
-                row.getMinOriginalVersion(),
-                hintVersion)) {
-            renumbered.getRestoreBuilder().setIfUnchangedSince(row.getVersion());
-        }
-        return renumbered.build();
+        WriteOperation rebased = rebaseDelta(operation, hint, row);
+        return VersionConditions.hasCondition(operation)
+                ? replaceCondition(rebased, hint.getConditionHolds())
+                : rebased;
     }
 
-    /** Returns true if {@code version} was the workspace's latest when the operation of {@code hint} first applied. */
-    static boolean wasLatestVersion(long version, RowHint hint, long hintVersion, WorkspaceRow row) {
-        boolean matchesRow = version == row.getLatestVersion()
-                || isOriginalVersion(version, row.getLatestVersion(), row.getMinOriginalVersion(), hintVersion);
-        if (!hint.hasWorkspace()) {
-            return matchesRow;
-        }
-        // The hint lacks concurrent writes, and the row lacks those of the lost entry.
-        return version
-                        == LogTables.parseMessage(WorkspaceRow.parser(), hint.getWorkspace())
-                                .getLatestVersion()
-                && (matchesRow || version > row.getLatestVersion());
+    static boolean isOutcomeUnknown(WriteOperation operation, RowHint hint) {
+        return VersionConditions.hasCondition(operation) && !hint.hasConditionHolds();
     }
 
-    /**
-     * Returns true if this recovery assigned {@code rowVersion}, and {@code version} is within the bounds of the original one. A
-     * client can know only versions up to {@code hintVersion}.
-     */
-    private static boolean isOriginalVersion(long version, long rowVersion, long minOriginalVersion, long hintVersion) {
-        return rowVersion > hintVersion
-                && minOriginalVersion != 0
-                && minOriginalVersion <= version
-                && version <= hintVersion;
+    /** Returns the readers that {@code row} has whether or not {@code operation} applies. */
+    private static StringList findCertainReaders(WriteOperation operation, DocumentRow row) {
+        if (operation.hasDelete()) {
+            return StringList.getDefaultInstance();
+        }
+        if (operation.getPut().hasReaders()) {
+            return intersectReaders(row.getReaders(), operation.getPut().getReaders());
+        }
+        return operation.getPatch().hasReaders()
+                ? intersectReaders(row.getReaders(), operation.getPatch().getReaders())
+                : row.getReaders();
+    }
+
+    /** Returns {@code operation} with a version condition whose result is {@code holds} for every row. */
+    private static WriteOperation replaceCondition(WriteOperation operation, boolean holds) {
+        WriteOperation.Builder replaced = operation.toBuilder();
+        if (operation.hasRestore()) {
+            replaced.getRestoreBuilder().setIfUnchangedSince(holds ? Long.MAX_VALUE : -1);
+        } else if (holds) {
+            replaced.clearIfVersion();
+        } else {
+            replaced.setIfVersion(0);
+        }
+        return replaced.build();
     }
 
     /**
@@ -91,7 +90,7 @@ final class SalvagedWrites {
      * A text that was put after the gap has a new version, which the deltas of its later edits do not name. Returns {@code operation}
      * with a delta against {@code row} if that has the chunks of {@code hint} at the same offsets of its base, and otherwise unchanged.
      */
-    static WriteOperation rebaseDelta(WriteOperation operation, RowHint hint, DocumentRow row) {
+    private static WriteOperation rebaseDelta(WriteOperation operation, RowHint hint, DocumentRow row) {
         DocumentRow hinted = LogTables.decodeDocument(hint.getDocument());
         TextDelta delta = operation.getPut().getDelta();
         if (!operation.getPut().hasDelta()

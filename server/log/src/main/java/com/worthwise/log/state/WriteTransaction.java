@@ -59,7 +59,6 @@ final class WriteTransaction {
     private final List<Change> changes = new ArrayList<>();
 
     private long lastVersion;
-    private long minOriginalVersion;
     private long rowBytes;
 
     WriteTransaction(DatabaseReader database, VersionMap versionMap, LogCommand command, PositionRow position) {
@@ -71,16 +70,11 @@ final class WriteTransaction {
         salvaged = command.getSalvaged();
         tracksLostSources = command.getTracksLostSources();
         hintVersion = command.getHintVersion();
-        minOriginalVersion = salvaged ? Math.max(position.getMinOriginalVersion(), hintVersion) : 0;
         hasHints = command.getHintsCount() > 0;
     }
 
     long getLastVersion() {
         return lastVersion;
-    }
-
-    long getMinOriginalVersion() {
-        return minOriginalVersion;
     }
 
     boolean isFull() {
@@ -114,16 +108,9 @@ final class WriteTransaction {
                 + document.row.getReaders().getValuesCount()
                 + document.row.getHeader().getAttributesCount();
         WriteResult result = applyToDocument(
-                salvaged
-                        ? SalvagedWrites.renumberCondition(
-                                SalvagedWrites.rebaseDelta(operation, hint, document.row),
-                                hint,
-                                hintVersion,
-                                document.row)
-                        : operation,
-                hint,
-                document);
-        document.mayBeOutdated |= salvaged && result.getOutcome() == Outcome.BASE_REPLACED;
+                salvaged ? SalvagedWrites.adaptOperation(operation, hint, document.row) : operation, hint, document);
+        document.mayBeOutdated |= salvaged
+                && (result.getOutcome() == Outcome.BASE_REPLACED || SalvagedWrites.isOutcomeUnknown(operation, hint));
         return result;
     }
 
@@ -225,7 +212,6 @@ final class WriteTransaction {
         }
         workspace.row = workspace.row.toBuilder()
                 .setLatestVersion(++lastVersion)
-                .setMinOriginalVersion(advanceOriginalVersion())
                 .setOpenedVersion(lastVersion)
                 .setOpenedLogTimeMillis(logTimeMillis)
                 .build();
@@ -235,9 +221,7 @@ final class WriteTransaction {
     private WriteResult deleteWorkspace(WriteOperation operation, RowHint hint, Workspace workspace) {
         WorkspaceRow row = workspace.row;
         boolean deleted = Changes.isDeleted(row);
-        boolean unchanged = salvaged
-                ? SalvagedWrites.wasLatestVersion(operation.getIfVersion(), hint, hintVersion, row)
-                : operation.getIfVersion() == row.getLatestVersion();
+        boolean unchanged = salvaged ? hint.getConditionHolds() : operation.getIfVersion() == row.getLatestVersion();
         if (!deleted && operation.hasIfVersion() && !unchanged) {
             return createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         }
@@ -256,9 +240,6 @@ final class WriteTransaction {
         if (hinted.getDeletedLogTimeMillis() <= workspace.row.getDeletedLogTimeMillis()) {
             return;
         }
-        // The original versions of these two changes precede the command.
-        long commandVersion = minOriginalVersion;
-        minOriginalVersion = hinted.getDeletedVersion() - 1;
         applyDeletion(
                 DeleteWorkspace.newBuilder()
                         .setTimeMillis(hinted.getDeletedTimeMillis())
@@ -275,12 +256,6 @@ final class WriteTransaction {
                             .build(),
                     workspace);
         }
-        minOriginalVersion = commandVersion;
-    }
-
-    /** Returns the {@code min_original_version} of the next change. */
-    private long advanceOriginalVersion() {
-        return salvaged ? ++minOriginalVersion : 0;
     }
 
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
@@ -288,7 +263,6 @@ final class WriteTransaction {
         lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
         workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion, lastVersion)
                 .setLatestVersion(lastVersion)
-                .setMinOriginalVersion(advanceOriginalVersion())
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)
                 .clearDocumentCount()
@@ -345,7 +319,6 @@ final class WriteTransaction {
                 .clearLost()
                 .setSourcesLost(tracksLostSources && LostSources.isLostAfter(previous, operation))
                 .setVersion(++lastVersion)
-                .setMinOriginalVersion(advanceOriginalVersion())
                 .setLogTimeMillis(logTimeMillis);
         SourceOrder.recordWrite(operation, ordersFields ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
@@ -374,7 +347,6 @@ final class WriteTransaction {
         document.workspace.row = workspace.toBuilder()
                 .setImported((workspace.getImported() && operation.hasRestore()) || startsImport)
                 .setLatestVersion(lastVersion)
-                .setMinOriginalVersion(minOriginalVersion)
                 .setDocumentCount(
                         workspace.getDocumentCount() + countDocuments(document.row) - countDocuments(previous))
                 .setChunkCount(workspace.getChunkCount() + countChunks(document.row) - countChunks(previous))
@@ -398,9 +370,7 @@ final class WriteTransaction {
                         .build()
                 : operation;
         WriteResult result = checkConditions(withoutDelta, SourceOrder.selectFields(operation, original), original);
-        return result != null
-                ? result
-                : checkConditions(operation.toBuilder().clearIfVersion().build(), fields, previous);
+        return result != null ? result : checkConditions(operation, fields, previous);
     }
 
     /** Returns the result of an operation that must not change the document, or null. */
@@ -428,7 +398,7 @@ final class WriteTransaction {
             }
         }
         long liveVersion = previous.hasHeader() ? previous.getVersion() : 0;
-        if (operation.hasIfVersion() && (liveVersion == 0 || operation.getIfVersion() != liveVersion)) {
+        if (operation.hasIfVersion() && !VersionConditions.matchesVersion(operation, previous)) {
             return createResult(Outcome.VERSION_MISMATCH, liveVersion);
         }
         PutDocument put = operation.getPut();

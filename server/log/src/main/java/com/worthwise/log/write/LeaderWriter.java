@@ -52,6 +52,7 @@ public final class LeaderWriter {
     private final Clock clock;
     private final LogClock logClock;
     private final WritePreparer preparer;
+    private final ConditionRecorder conditions;
     private final LingerPolicy linger;
     private final WriteQueue queue;
     private final WriteStatistics statistics;
@@ -74,6 +75,7 @@ public final class LeaderWriter {
         this.logClock = logClock;
         clock = context.clock();
         preparer = new WritePreparer(state);
+        conditions = new ConditionRecorder(state);
         linger = new LingerPolicy(group.getEventLoop(), clock, context.limits().linger(), this::proposeQueuedWrites);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
@@ -231,6 +233,7 @@ public final class LeaderWriter {
         List<@Nullable Outcome> refusals = new ArrayList<>();
         int deltaCount = 0;
         DiskAdmission disks = DiskAdmission.assessDisks(group, context.minFreeDiskBytes());
+        conditions.startEntry();
         try {
             for (QueuedWrite write : writes) {
                 PreparedWrite prepared = write.prepared();
@@ -247,7 +250,8 @@ public final class LeaderWriter {
                     if (refusal == null) {
                         budget.chargeRow(key, grownRows.estimateRowBytes(key, storedBytes));
                         grownRows.recordOperation(operation);
-                        command.addOperations(operation.toByteString()).addHints(hint);
+                        command.addOperations(operation.toByteString())
+                                .addHints(conditions.recordOperation(operation, hint, hintVersion));
                         deltaCount += operation.getPut().hasDelta() ? 1 : 0;
                     }
                 }
@@ -266,6 +270,7 @@ public final class LeaderWriter {
         context.metrics().recordEntry(command.getOperationsCount(), deltaCount);
         unappliedEntryCount++;
         CompletableFuture<WriteResponse> proposal = proposeCommand(command, WriteResponse.class);
+        conditions.finishEntry(proposal);
         // Not a task of the loop, which discards its tasks when the replica closes.
         proposal.whenComplete((applied, failure) -> {
             if (failure == null) {
