@@ -7,6 +7,7 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.system.ClusterExtension;
 import java.io.IOException;
@@ -298,6 +299,28 @@ final class ImportFailureTest {
 
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
         assertThat(result.errors()).contains("source_version_conflict", "its readers were not applied");
+    }
+
+    @Test
+    void undoneDeleteDoesNotProveANewerText() throws IOException {
+        String sourceId = ClusterExtension.createWorkspaceId();
+        for (String id : List.of(sourceId, workspaceId)) {
+            client.putDocument(id, "a", new DocumentWrite("draft", "", List.of("hr"), Map.of(), 1L));
+            client.writeBatch(List.of(WriteOperation.delete(id, "a").withSourceVersion(2)));
+            client.putDocument(id, "a", DocumentWrite.ofText("secret"));
+        }
+        client.putDocument(sourceId, "a", DocumentWrite.ofText("redacted").withSourceVersion(3));
+        client.patchDocument(
+                sourceId, "a", DocumentWrite.EMPTY.withReaders(List.of("guest")).withSourceVersion(5));
+        client.patchDocument(
+                workspaceId, "a", DocumentWrite.EMPTY.withTitle("New").withSourceVersion(6));
+        String lines = CommandResult.runOnCluster(cluster, "export", "--workspace", sourceId)
+                .requireOutput();
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+        assertThat(result.errors()).contains("its readers were not applied");
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -224,7 +225,7 @@ final class RecordWriter {
     }
 
     /**
-     * Returns a delete whose condition fails. It gets {@code stale_source_version} only if the stored text, and so the title and the
+     * Returns a put whose condition fails. It gets {@code stale_source_version} only if the stored text, and so the title and the
      * attributes, are at least as new as all three of the record. Otherwise a patch could show replaced content to new readers.
      */
     private static WriteOperation createTextProbe(PendingRecord entry) {
@@ -232,7 +233,9 @@ final class RecordWriter {
                 .mapToLong(fieldName -> getFieldSourceVersion(entry.document, fieldName))
                 .max()
                 .orElseThrow();
-        return WriteOperation.delete(entry.record.workspaceId(), entry.document.documentId())
+        // The digest must be unique, because the repeat of a stored write that was undone is also stale.
+        DocumentWrite probe = DocumentWrite.ofText("").withTitle("probe " + UUID.randomUUID());
+        return WriteOperation.put(entry.record.workspaceId(), entry.document.documentId(), probe)
                 .withSourceVersion(Math.max(0, contentSourceVersion - 1))
                 .withIfVersion(ImportedWorkspaces.UNREACHABLE_VERSION);
     }
