@@ -122,9 +122,12 @@ final class LostNodeGuard implements ControllerLink.Participant {
     private void haltNode(String conflict) {
         context.environment()
                 .halt(
-                        conflict + ". It can have writes that are missing there. To serve or export those, stop that"
-                                + " cluster, and delete the file " + MARKER_PATH + " in this data directory."
-                                + " To discard them and join that cluster, start with an empty data directory",
+                        conflict + ". It can have writes that are missing there. To serve or export those, stop every"
+                                + " node without the file " + MARKER_PATH
+                                + " in its data directory, including stores and"
+                                + " gateways. Delete that file on the others, start them, and declare the stopped log"
+                                + " nodes lost there. Then start the stopped nodes with empty data directories."
+                                + " To discard those writes and join that cluster, start with an empty data directory",
                         null);
     }
 }

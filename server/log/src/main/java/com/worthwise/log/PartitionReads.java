@@ -15,6 +15,7 @@ import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -112,7 +113,14 @@ final class PartitionReads {
         AppliedState applied = state.getApplied();
         // A split that was applied during the read has taken the workspace's shards out of this descriptor.
         applied.requireKey(request.getWorkspaceKey());
-        if (applied.partition().getEpoch() > request.getKnownEpoch()) {
+        long epoch = applied.partition().getEpoch();
+        if (PartitionEpochs.hasLaterRecovery(request.getKnownEpoch(), epoch)) {
+            // The stores of known_epoch have versions above all of this log's, so they would count as current.
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    PartitionEpochs.describeAbandonedRecovery(group.getGroupId(), request.getKnownEpoch(), epoch));
+        }
+        if (epoch > request.getKnownEpoch()) {
             response.setPartition(applied.partition());
         }
         logClock.observeWallClock(request.getWallClockMillis());

@@ -15,4 +15,11 @@ public final class PartitionEpochs {
     public static boolean hasLaterRecovery(long epoch, long otherEpoch) {
         return getRecoveryCount(epoch) > getRecoveryCount(otherEpoch);
     }
+
+    /** Returns the error message for a node whose {@code knownEpoch} has a later recovery than the leader's {@code leaderEpoch}. */
+    public static String describeAbandonedRecovery(long partitionId, long knownEpoch, long leaderEpoch) {
+        return "partitionId=" + partitionId + " has epoch=" + leaderEpoch + ", but a store or gateway has epoch="
+                + knownEpoch + " from a forced recovery that this log lacks. Stop all store and gateway nodes that"
+                + " joined the recovered cluster, then start them with empty data directories";
+    }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
@@ -49,6 +50,9 @@ final class PartitionTracker {
     private volatile @Nullable ShardDescriptor replacedShard;
     private long replacedAtMillis;
     private long failureCount;
+
+    /** The manifest's epoch when the leader last lacked its forced recovery, or -1. */
+    private long abandonedEpoch = -1;
 
     PartitionTracker(
             StoreContext context, ReplicaFiles files, ReplicaManifest manifest, EventLoop loop, Runnable onChange) {
@@ -104,10 +108,12 @@ final class PartitionTracker {
             return;
         }
         PartitionRoute askedRoute = route;
+        long knownEpoch = manifest.getLocation().getEpoch();
         Futures.handleOnLoop(
                 readPartition(askedRoute),
                 loop,
                 response -> {
+                    compareEpochs(knownEpoch, response.getPartition());
                     learnDescriptor(response.getPartition());
                     if (askedRoute.getPartitionId() != route.getPartitionId() || descriptor.getEpoch() == 0) {
                         loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion);
@@ -117,6 +123,23 @@ final class PartitionTracker {
                     }
                 },
                 _ -> loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion));
+    }
+
+    /** Asks the leader whether its log has the last forced recovery that this replica knows, if there is one. */
+    void checkLastRecovery() {
+        long knownEpoch = manifest.getLocation().getEpoch();
+        if (PartitionEpochs.getRecoveryCount(knownEpoch) > 0) {
+            Futures.handleOnLoop(
+                    readPartition(route),
+                    loop,
+                    response -> compareEpochs(knownEpoch, response.getPartition()),
+                    _ -> {});
+        }
+    }
+
+    /** Returns true if the replica has followed a forced recovery that the leader's log lacks. Call it on the loop. */
+    boolean hasAbandonedRecovery() {
+        return abandonedEpoch == manifest.getLocation().getEpoch();
     }
 
     /** Acts on {@code partition} if it is the newest descriptor of the tracked partition. */
@@ -225,6 +248,19 @@ final class PartitionTracker {
         return known != null && known.getPartitionId() == location.getPartitionId()
                 ? known
                 : router.learnLocation(location);
+    }
+
+    /** {@code current} is the result of a linearizable read that began after the replica had learned {@code knownEpoch}. */
+    private void compareEpochs(long knownEpoch, PartitionDescriptor current) {
+        boolean abandoned = PartitionEpochs.hasLaterRecovery(knownEpoch, current.getEpoch());
+        if (abandoned && abandonedEpoch != knownEpoch) {
+            LOGGER.error(
+                    "replicaId={} cannot serve: {}",
+                    manifest.getReplicaId(),
+                    PartitionEpochs.describeAbandonedRecovery(
+                            current.getPartitionId(), knownEpoch, current.getEpoch()));
+        }
+        abandonedEpoch = abandoned ? knownEpoch : -1;
     }
 
     private void followChild(PartitionDescriptor parent) {

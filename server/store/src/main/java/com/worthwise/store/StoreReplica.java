@@ -459,7 +459,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
         }
         readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
-        if (!readyToServe || recovery.leavesReadsToPeer()) {
+        if (!readyToServe || recovery.leavesReadsToPeer() || tracker.hasAbandonedRecovery()) {
             return State.CATCHING_UP;
         }
         if (!isTransitionTarget()) {

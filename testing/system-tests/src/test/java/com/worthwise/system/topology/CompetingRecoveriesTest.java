@@ -2,12 +2,14 @@ package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +114,78 @@ class CompetingRecoveriesTest {
         declareOneOfThreeLost();
 
         assertThat(split.tryWritePage("w0")).isFalse();
+    }
+
+    @Test
+    void storesOfAnAbandonedRecoveryDoNotCountAsCurrent() {
+        abandonRecovery();
+
+        assertThat(searchPage().status()).isEqualTo(503);
+        cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(split.operator.findStatus("").orElseThrow().shards())
+                .filteredOn(shard -> !shard.store().equals("log"))
+                .flatMap(ClusterStatus.Shard::replicas)
+                .isNotEmpty()
+                .noneMatch(ClusterStatus.Replica::isServing);
+    }
+
+    @Test
+    void restartedGatewaysDoNotSearchTheStoresOfAnAbandonedRecovery() {
+        abandonRecovery();
+        cluster.listNodes("gateway").forEach(cluster::killNode);
+        cluster.listNodes("gateway").forEach(cluster::startNode);
+        split.writePage("w0");
+
+        assertThat(searchPage().status()).isEqualTo(503);
+    }
+
+    @Test
+    void storesOfAnAbandonedRecoveryServeAfterTheirDisksAreEmptied() {
+        abandonRecovery();
+        List<String> names = listOtherNodes().stream()
+                .filter(name -> !split.followerNames.contains(name))
+                .toList();
+        names.forEach(cluster::killNode);
+        names.forEach(cluster::emptyDisk);
+        startAndWait(names);
+
+        assertPageBecomesSearchable();
+    }
+
+    @Test
+    @ExpectedToFail("Stores and gateways never return to a lower epoch")
+    void storesOfAnAbandonedRecoveryRebuildThemselves() {
+        abandonRecovery();
+
+        assertPageBecomesSearchable();
+    }
+
+    /** The stores and gateways join the recovered cluster. Then the halted log nodes continue instead of it, and replace a page. */
+    private void abandonRecovery() {
+        List<String> lostNames = isolateFirstNode(3);
+        declareLost(firstName, lostNames);
+        split.writePages(1);
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
+        assertThat(searchPage().status()).isEqualTo(200);
+        cluster.killNode(firstName);
+        lostNames.forEach(this::deleteMarker);
+        startAndWait(lostNames);
+        declareLost(secondName, List.of(firstName));
+        split.writePage("w0");
+    }
+
+    private Reply searchPage() {
+        return split.operator.sendRequest(
+                "POST", "/v1/workspaces/w0/search", Map.of("query", split.textsByWorkspace.get("w0")));
+    }
+
+    private void assertPageBecomesSearchable() {
+        cluster.waitFor(SplitCluster.TIMEOUT);
+        assertThat(searchPage().parseTree().at("/hits/0/text").asText())
+                .isNotEmpty()
+                .isSubstringOf(split.textsByWorkspace.get("w0"));
     }
 
     /** Afterwards the recovered node reaches only the declared one. */
