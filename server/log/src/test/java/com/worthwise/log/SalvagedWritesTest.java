@@ -172,6 +172,16 @@ final class SalvagedWritesTest {
         assertThat(readRow().hasHeader()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail("Without a recorded result, a delete removes the readers although it was refused")
+    void refusedDeleteAfterAConcurrentWriteKeepsTheReaders() {
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = salvageWrite(Operations.createPut(KEY, "text"));
+        salvageWrite(createReadersPatch("alice"), addIfVersion(Operations.createDelete(KEY), version));
+
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("alice");
+    }
+
     private void salvageDeleteAfterARefusedWrite() {
         loseWrite(Operations.createPut(OTHER_KEY, "lost"));
         long version = salvageWrite(Operations.createPut(KEY, "text"));

@@ -160,6 +160,21 @@ class CompetingRecoveriesTest {
         assertPageBecomesSearchable();
     }
 
+    @Test
+    @ExpectedToFail("A copy accepts a checkpoint above the leader's version")
+    void storesThatAreEmptiedInTurnDoNotCopyAnAbandonedRecovery() {
+        abandonRecovery();
+        for (String name : listOtherNodes()) {
+            if (!split.followerNames.contains(name)) {
+                cluster.killNode(name);
+                cluster.emptyDisk(name);
+                startAndWait(List.of(name));
+            }
+        }
+
+        assertPageBecomesSearchable();
+    }
+
     /** The stores and gateways join the recovered cluster. Then the halted log nodes continue instead of it, and replace a page. */
     private void abandonRecovery() {
         List<String> lostNames = isolateFirstNode(3);
