@@ -9,6 +9,7 @@ been shown are in the [README](../README.md#known-issues).
 - A clock that was ahead during the first of those recoveries, and was corrected since, may [halt the wrong cluster](bug-lost-nodes-serve-after-a-partition.md).
 - `ReplayCheck` covers rows, not texts. A restore that compares a text without a usable hint may take a version in a replay, if every copy of that text was lost meanwhile.
 - It also misses an entry that a leader prepared before the damage and appends only after it has answered the repair's query.
+- A crash in the middle of a forced recovery's WAL write may drop the entries after a gap that it had not yet copied, since the log then ends in a higher term than theirs.
 - After `recover --partition` of a child, two former voters that still have to replay the parent's split may create a trusted child with the old membership.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.

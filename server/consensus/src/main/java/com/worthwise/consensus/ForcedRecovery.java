@@ -24,16 +24,21 @@ final class ForcedRecovery {
      * membership of this replica alone.
      *
      * @param repeatedCommands commands of the log that the caller skips there. They are salvaged before those after the gap.
+     * @param requiredSnapshotIndex the index of the snapshot with which the caller skips them, or 0 if it stores none
      */
     static void makeSoleVoter(
             ReplicaContext context,
             ReplicaState state,
             int highestKnownTerm,
             RecoveryStep step,
-            Collection<ByteString> repeatedCommands) {
+            Collection<ByteString> repeatedCommands,
+            long requiredSnapshotIndex) {
         ReplicaLog log = context.log();
         List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
+        // A repaired state can be unflushed, and the other replicas delete theirs once they learn of the new
+        // membership.
+        state.database.flush();
         log.storeTerm(term, context.self().getReplicaId());
         extendLogOverState(context, state);
         long coveredIndex = context.getContent().getLastIndex();
@@ -41,11 +46,13 @@ final class ForcedRecovery {
                 context,
                 term,
                 state.machine.createForcedRecoveryCommand(
-                        step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()));
-        repeatedCommands.forEach(command -> appendCommand(context, term, state.machine.createSalvagedCommand(command)));
+                        step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()),
+                requiredSnapshotIndex);
+        repeatedCommands.forEach(command ->
+                appendCommand(context, term, state.machine.createSalvagedCommand(command), requiredSnapshotIndex));
         for (Entry entry : salvagedEntries) {
             if (entry.getIndex() > coveredIndex && entry.hasCommand()) {
-                appendCommand(context, term, state.machine.createSalvagedCommand(entry.getCommand()));
+                appendCommand(context, term, state.machine.createSalvagedCommand(entry.getCommand()), 0);
             }
         }
         long index = context.getContent().getLastIndex() + 1;
@@ -60,13 +67,15 @@ final class ForcedRecovery {
         log.syncNow();
     }
 
-    private static void appendCommand(ReplicaContext context, int term, ByteString command) {
+    private static void appendCommand(
+            ReplicaContext context, int term, ByteString command, long requiredSnapshotIndex) {
         if (!command.isEmpty()) {
             context.log()
                     .appendEntry(Entry.newBuilder()
                             .setTerm(term)
                             .setIndex(context.getContent().getLastIndex() + 1)
                             .setCommand(command)
+                            .setRequiredSnapshotIndex(requiredSnapshotIndex)
                             .build());
         }
     }

@@ -332,14 +332,14 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         findReplayConflict()
                 .ifPresentOrElse(
                         conflict -> recoverFromConflict(conflict.index(), highestKnownTerm, step),
-                        () -> ForcedRecovery.makeSoleVoter(context, state, highestKnownTerm, step, List.of()));
+                        () -> ForcedRecovery.makeSoleVoter(context, state, highestKnownTerm, step, List.of(), 0));
         markTrusted();
         resumeRaft();
     }
 
     /**
      * Moves the commands from {@code conflictIndex} behind the recovery command, so that they get unused versions. The snapshot that
-     * skips the originals is stored last: after an earlier crash, the replica waits at the same conflict.
+     * skips the originals is stored last: after an earlier crash, the replica waits again, and the next recovery ignores these copies.
      */
     private void recoverFromConflict(long conflictIndex, int highestKnownTerm, RecoveryStep step) {
         NavigableMap<Long, ByteString> commands = state.listUnappliedCommands(content);
@@ -349,7 +349,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 state,
                 highestKnownTerm,
                 step,
-                commands.tailMap(conflictIndex).values());
+                commands.tailMap(conflictIndex).values(),
+                lastIndex);
         commands.headMap(conflictIndex).forEach((index, command) -> {
             applyingIndex = index;
             state.machine.applyCommand(index, command);
@@ -359,8 +360,14 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         context.log().syncNow();
     }
 
+    /** An interrupted recovery is a conflict even if the original one is resolved, since the log has its commands twice. */
     private Optional<StateMachine.ReplayConflict> findReplayConflict() {
-        return state.machine.findReplayConflict(() -> state.listUnappliedCommands(content));
+        Optional<Long> interruptedIndex = state.findInterruptedRecoveryIndex(content);
+        return state.machine
+                .findReplayConflict(() ->
+                        state.listUnappliedCommands(content).headMap(interruptedIndex.orElse(Long.MAX_VALUE), false))
+                .or(() -> interruptedIndex.map(
+                        index -> new StateMachine.ReplayConflict(index, "a forced recovery was interrupted")));
     }
 
     @Override

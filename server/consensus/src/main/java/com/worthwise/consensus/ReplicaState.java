@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -72,16 +73,34 @@ final class ReplicaState {
         return hasApplied(snapshot.getStateIndex());
     }
 
-    /** Returns the commands of {@code content}, by index, that follow its snapshot and that a consistent state has not applied. */
+    /**
+     * Returns the commands of {@code content}, by index, that follow its snapshot and that a consistent state has not applied, except
+     * those of an interrupted recovery.
+     */
     NavigableMap<Long, ByteString> listUnappliedCommands(LogContent content) {
         NavigableMap<Long, ByteString> commands = new TreeMap<>();
-        for (Entry entry : content.listEntriesAfter(
-                Math.max(content.getSnapshotIndex(), copying ? 0 : machine.getAppliedIndex()))) {
-            if (entry.hasCommand()) {
+        for (Entry entry : listUnappliedEntries(content)) {
+            if (entry.hasCommand() && !isFromInterruptedRecovery(entry, content)) {
                 commands.put(entry.getIndex(), entry.getCommand());
             }
         }
         return commands;
+    }
+
+    /** Returns the index of the first unapplied entry of a forced recovery whose snapshot {@code content} lacks. */
+    Optional<Long> findInterruptedRecoveryIndex(LogContent content) {
+        return listUnappliedEntries(content).stream()
+                .filter(entry -> isFromInterruptedRecovery(entry, content))
+                .map(Entry::getIndex)
+                .findFirst();
+    }
+
+    private static boolean isFromInterruptedRecovery(Entry entry, LogContent content) {
+        return entry.getRequiredSnapshotIndex() > content.getSnapshotIndex();
+    }
+
+    private List<Entry> listUnappliedEntries(LogContent content) {
+        return content.listEntriesAfter(Math.max(content.getSnapshotIndex(), copying ? 0 : machine.getAppliedIndex()));
     }
 
     /** Returns true while the replica can apply no entry, because it has to copy state first. */

@@ -1,6 +1,7 @@
 package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
@@ -87,6 +88,23 @@ class DamagedRowReplaySimulationTest {
         assertOriginalOutcomes();
     }
 
+    @Test
+    @ExpectedToFail("Only the damaged row had the readers that the tombstone kept")
+    void putAfterADeleteOfALostRowKeepsTheReaders() {
+        putAndFlushPage(MANY_READERS);
+        workspace.deleteDocument("page").requireSuccess();
+        workspace.putDocument("page", Map.of("text", "new text")).requireSuccess();
+
+        crashWithDamagedPage();
+
+        assertThat(workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("readers")
+                        .size())
+                .isEqualTo(MANY_READERS.size());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void unknownOutcomeWaitsForARecoveryThatReusesNoVersion(boolean crashesAfterRecovery) {
@@ -99,16 +117,56 @@ class DamagedRowReplaySimulationTest {
         restartLogNodes();
         otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
 
+        forceRecovery();
+        if (crashesAfterRecovery) {
+            logNodes.forEach(cluster::killNode);
+            startLogNodes();
+        }
+        assertRecoveredOutcomes(earlierVersion);
+    }
+
+    @Test
+    void recoveryRepeatedAfterACrashAtAnyDiskOperationAppliesEachCommandOnce() {
+        int operationCount = 1;
+        while (new DamagedRowReplaySimulationTest().recoverWithCrash(operationCount)) {
+            operationCount++;
+        }
+        assertThat(operationCount).isGreaterThan(1);
+    }
+
+    /** Returns false if the recovery finished before any log node reached its {@code operationCount}-th disk operation. */
+    private boolean recoverWithCrash(int operationCount) {
+        putAndFlushPage(MANY_READERS);
+        long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
+        patchWithSourceVersion();
+        crashWithDamagedPage();
+
+        logNodes.forEach(node -> cluster.findProcess(node).crashAtDiskOperation(operationCount));
+        Throwable failure = catchThrowable(this::forceRecovery);
+        if (logNodes.stream().allMatch(node -> cluster.findProcess(node) != null)) {
+            assertThat(failure).isNull();
+            return false;
+        }
+        logNodes.forEach(cluster::killNode);
+        startLogNodes();
+        if (otherWorkspace.getDocument("kept").status() == 503) {
+            forceRecovery();
+        }
+
+        assertRecoveredOutcomes(earlierVersion);
+        return failure != null;
+    }
+
+    private void forceRecovery() {
         cluster.callNode(
                 logNodes.getFirst(),
                 LogMethods.FORCE_RECOVERY,
                 ForceRecoveryRequest.newBuilder()
                         .setPartitionId(Long.parseLong(findDatabasePath().replaceAll("\\D", "")))
                         .build());
-        if (crashesAfterRecovery) {
-            logNodes.forEach(cluster::killNode);
-            startLogNodes();
-        }
+    }
+
+    private void assertRecoveredOutcomes(long earlierVersion) {
         cluster.waitFor(Duration.ofSeconds(30));
         cluster.getOperator().waitUntilHealthy();
 
