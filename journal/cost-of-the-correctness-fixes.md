@@ -3,7 +3,6 @@
 ## Speed
 
 Release `e4d6857` and the fixed code (`439a1094`) ran alternately, three times each, on one otherwise idle virtual machine with 32 AMD EPYC cores.
-The one later change to the system affects only metadata reads from 2 MiB.
 
 ```sh
 bin/worthwise bench --nodes all=3 --set node.memory=8GiB --size small --rate 2500 --warmup 30s --duration 45s
@@ -22,6 +21,15 @@ No run had an error or a wrong answer, and each met every rule but the duration 
 by 7% at the median. An earlier comparison at 500,000 chunks gave 1,365 µs for an edit against 1,210. So the fixes probably cost 5% to 13% more CPU.
 Each group commit now takes two fsyncs in a row, which this machine's disk hides; a slow disk will not.
 
+We repeated the comparison after further fixes, with `3a5d5623`, and again no run had an error or a wrong answer. We did not keep its load rates.
+
+| Median and range | `e4d6857` | `3a5d5623` |
+|---|---|---|
+| CPU seconds of the whole machine for a run | 936 (861 to 936) | 915 (822 to 915) |
+| Write p99 in ms | 64.4 (64.0 to 64.6) | 64.4 (all three) |
+| Search p99 in ms | 35.7 (35.5 to 39.2) | 35.7 (35.2 to 36.4) |
+| From acknowledged to searchable, p99 in ms | 306 (302 to 313) | 302 (296 to 314) |
+
 ## Availability
 
 Where the system used to guess, it now waits and names the cause. Each `bug-*.md` file has its own cost. The largest are:
@@ -29,6 +37,8 @@ Where the system used to guess, it now waits and names the cause. Each `bug-*.md
 - One voter with a low disk stops the puts of every partition that it votes in.
 - A cluster waits for an operator after all data directories were emptied or restored, and so does a new one with a copied secret.
 - A group waits for an operator if one WAL entry is damaged on a majority, or if the source of an empty replica loses its disk during the copy.
+- So does a partition whose unflushed writes depend on a row that is damaged on every replica.
+- A store node exits after 60 s in which its whole disk fails.
 - A revocation gets 504 while a gateway is down and not drained.
 - A search is `partial` whenever a lagging store cannot resolve one of its candidates.
 

@@ -16,5 +16,18 @@ faults, drawn from kills, pauses, network cuts, old, empty and low disks, flippe
 
 It also noted 2,116 chunks that were embedded again and 95 values of `lag_ms` that were too high, at or near faults. Nobody traced those one by one.
 
-The record says nothing about speed, time bounds, power loss, the clients, backups, upgrades, or the erasure of texts and vectors. One fix came later:
-[the order of a search's large reads](bug-search-refuses-its-own-reads.md).
+The record says nothing about speed, time bounds, power loss, the clients, backups, upgrades, or the erasure of texts and vectors.
+
+## After the later fixes
+
+Two more independent testers (models) used another recorder and checker, which detects a planted stale response. On `9f8bc5ec`, five runs had 203,179 operations and
+180 faults or administrative operations. On `3a5d5623`, each run had kills, pauses, network cuts, a replaced disk, flipped bits and embedder stalls:
+
+| Cluster | Operations | Splits | Faults |
+|---|---|---|---|
+| Five nodes with every role | 23,725 | 21 | 20 |
+| Three nodes, also killed all at once | 21,099 | 3 | 12 |
+| Seven nodes with mixed roles | 24,306 | 3 | 7 |
+
+**Neither record has a violation,** and `verify`, the erasure scans and the restores passed. The first tester corrected the checker for one documented 409.
+On `3a5d5623` it could not decide 550 repeated embeddings near faults and 20 values of `lag_ms` that were too high. These runs do not cover lossy recoveries or TLS either.

@@ -16,6 +16,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
+- An automatic repair onto a spare node may [copy an abandoned recovery](bug-emptied-store-copies-an-abandoned-recovery.md) too.
+- After the recovery from a replay conflict, one page that was replayed before the conflict became `document_damaged`, once. The stores' reset may erase its only text.
 - If a restarting embedder answers 404, a [trial](bug-refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
 - `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
@@ -30,6 +32,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
+- `import` probes a stored text with a put, which a low disk may refuse.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes. A late reopening's `If-Match` may also name a deletion after a restore.
 - The console may show a healthy embedder that answers 500 with a long `Retry-After`.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
@@ -40,11 +43,10 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Fixes that no independent tester has attacked on real processes
 
-- `recover` at an outdated node, the child that survived an earlier release's recovery, the election during a voter's removal, and the handover to a voter with disk space.
-- The latest fixes of history files, of damaged WALs and salvaged writes, and of the wait for a lost text node.
-- The memory of replicas and of deleted rows, the rebuild of failing store replicas, the progress of an index load, and the eviction from the vector cache.
-- The order of one search's large reads, equal document hashes, and the console.
+- The child that survived an earlier release's recovery, the flush before a forced recovery, and a saved directory with overlapping ranges.
+- The numbering of deletions after a restore, `if_deleted_version` in `writeBatch`, and the erasure of tombstones during an upgrade's replay.
+- The deadline of a keyword scan. In the console: failed batches, a throttled embedder, and principals with commas.
 
 ## What no independent tester has covered since the fixes
 
-- TLS with the clients, the rotation of certificates, real power loss, and faults in workspaces of millions of chunks.
+- Expired certificates, real power loss, and faults in workspaces of millions of chunks.

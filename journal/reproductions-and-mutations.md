@@ -5,7 +5,7 @@ A model ran both on a shared machine of 32 cores, once each.
 ## Scripts
 
 Independent testers (models) showed most bugs of release `e4d6857` with 65 scripts, each of which starts real processes. They are not in this repository.
-The 13 about clients ran on `6ac9df88`, and the others on `7cadfb9b`. **62 pass.** Three fail as written, and copies that still cause their faults passed on `43abf57f`:
+All ran on `9a957b46`; one fix of forced recoveries came later. **62 pass.** Three fail as written, and copies that still cause their faults passed on `43abf57f`:
 
 | Script | Why it fails |
 |---|---|
