@@ -18,5 +18,4 @@ One more script, about the default delay of erasure, needs `faketime` and was no
 
 ## Mutations
 
-`bin/test-mutations` detected all 31, in three runs on commits from `43abf57f` to `2935f654`. None needed a repair. The four `random-*` ones were
-detected by seeds 8, 2, 2 and 9.
+`bin/test-mutations` detected all 31 on `3a5d5623`. None needed a repair.
