@@ -330,11 +330,7 @@ final class TransferFaultTest {
     @Test
     void restoredDeletionHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
         long exportedVersion = 1L << 52;
-        importLines(
-                        "{'workspace_id': '%s', 'deleted': false, 'reopened': true, 'deleted_version': %s}"
-                                .formatted(workspaceId, exportedVersion),
-                        FORWARD_ALL)
-                .requireOutput();
+        importReopenedWorkspace(exportedVersion);
 
         assertThat(readDeletedVersion(workspaceId)).isGreaterThanOrEqualTo(exportedVersion);
     }
@@ -342,15 +338,19 @@ final class TransferFaultTest {
     @Test
     void deletionAfterARestoreHasNoVersionThatAnOlderDeletionCouldHave() throws IOException {
         long exportedVersion = 1L << 52;
+        importReopenedWorkspace(exportedVersion);
+
+        deleteAndReopen(workspaceId);
+
+        assertThat(readDeletedVersion(workspaceId)).isGreaterThan(exportedVersion);
+    }
+
+    private void importReopenedWorkspace(long exportedVersion) throws IOException {
         importLines(
                         "{'workspace_id': '%s', 'deleted': false, 'reopened': true, 'deleted_version': %s}"
                                 .formatted(workspaceId, exportedVersion),
                         FORWARD_ALL)
                 .requireOutput();
-
-        deleteAndReopen(workspaceId);
-
-        assertThat(readDeletedVersion(workspaceId)).isGreaterThan(exportedVersion);
     }
 
     @Test

@@ -98,10 +98,7 @@ class RecoveryAfterMissedSplitTest {
 
     @Test
     void childThatReturnsAfterTheRecoveryIsDeleted() {
-        startCluster(5);
-        cluster.killNode(survivorName);
-        split.splitPartition(WORKSPACE_IDS.get(6));
-        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
         String spareName = split.listSpareNames().getFirst();
         split.writePages(1);
         cluster.killNode(spareName);
@@ -201,10 +198,7 @@ class RecoveryAfterMissedSplitTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void parentIsForcedAfterItsChild(boolean childSurvives) {
-        startCluster(5);
-        cluster.killNode(survivorName);
-        split.splitPartition(WORKSPACE_IDS.get(6));
-        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
         String spareName = split.listSpareNames().getFirst();
         lostNames.forEach(cluster::destroyNode);
         cluster.waitFor(Duration.ofSeconds(3));
@@ -226,10 +220,7 @@ class RecoveryAfterMissedSplitTest {
 
     @Test
     void supersededChildDoesNotRegainItsRangeWhenItIsForced() {
-        startCluster(5);
-        cluster.killNode(survivorName);
-        split.splitPartition(WORKSPACE_IDS.get(6));
-        ClusterStatus.Shard child = addSpareMember(WORKSPACE_IDS.get(6));
+        ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
         String spareName = split.listSpareNames().getFirst();
         cluster.killNode(spareName);
         recoverFromSurvivor();
@@ -273,13 +264,8 @@ class RecoveryAfterMissedSplitTest {
         cluster.startNode(survivorName);
         cluster.waitFor(Duration.ofSeconds(3));
 
-        RecoverLostNodeResponse response = cluster.callNode(
-                survivorName,
-                ControlMethods.RECOVER_LOST_NODE,
-                RecoverLostNodeRequest.newBuilder()
-                        .setNode(childMemberFirst ? lostNames.getFirst() : lostNames.getLast())
-                        .setAcceptDataLoss(true)
-                        .build());
+        RecoverLostNodeResponse response =
+                split.recoverWithDataLoss(survivorName, childMemberFirst ? lostNames.getFirst() : lostNames.getLast());
 
         assertThat(response.getLossyGroupIdsList()).contains(1L, Long.parseLong(child.shardId()));
         assertThat(response.getAbandonedGroupIdsList()).isEmpty();
@@ -436,10 +422,7 @@ class RecoveryAfterMissedSplitTest {
      * Store splits then raise the parent's epoch above the child's.
      */
     private void recoverParentOverLiveChild() {
-        startCluster(5);
-        cluster.killNode(survivorName);
-        split.splitPartition(WORKSPACE_IDS.get(6));
-        addSpareMember(WORKSPACE_IDS.get(6));
+        startClusterWithChildOnSpareNode();
         cluster.getSimulation()
                 .getNetwork()
                 .setInterceptor((message, deliver) -> deliver.accept(
@@ -485,6 +468,14 @@ class RecoveryAfterMissedSplitTest {
         survivorName = split.followerNames.get(0);
         lostNames = List.of(split.leaderName, split.followerNames.get(1));
         oldTextsByWorkspace = Map.copyOf(split.textsByWorkspace);
+    }
+
+    /** Returns the child of a split that the survivor has missed. */
+    private ClusterStatus.Shard startClusterWithChildOnSpareNode() {
+        startCluster(5);
+        cluster.killNode(survivorName);
+        split.splitPartition(WORKSPACE_IDS.get(6));
+        return addSpareMember(WORKSPACE_IDS.get(6));
     }
 
     /** Adds a learner to the partition of {@code workspaceId}. The controller then exchanges the stopped member for it. */
@@ -542,13 +533,7 @@ class RecoveryAfterMissedSplitTest {
         cluster.startNode(survivorName);
         cluster.waitFor(Duration.ofSeconds(3));
         for (String name : lostNames) {
-            RecoverLostNodeResponse response = cluster.callNode(
-                    survivorName,
-                    ControlMethods.RECOVER_LOST_NODE,
-                    RecoverLostNodeRequest.newBuilder()
-                            .setNode(name)
-                            .setAcceptDataLoss(true)
-                            .build());
+            RecoverLostNodeResponse response = split.recoverWithDataLoss(survivorName, name);
             assertThat(response.getPendingGroupIdsList()).isEmpty();
         }
     }

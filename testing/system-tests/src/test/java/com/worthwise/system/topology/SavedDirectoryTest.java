@@ -1,8 +1,6 @@
 package com.worthwise.system.topology;
 
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatResponse;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -30,13 +28,7 @@ class SavedDirectoryTest {
         cluster.startNode(survivorName);
         cluster.waitFor(Duration.ofSeconds(3));
         for (String name : lostNames) {
-            cluster.callNode(
-                    survivorName,
-                    ControlMethods.RECOVER_LOST_NODE,
-                    RecoverLostNodeRequest.newBuilder()
-                            .setNode(name)
-                            .setAcceptDataLoss(true)
-                            .build());
+            split.recoverWithDataLoss(survivorName, name);
         }
         split.assertPagesReadable();
 

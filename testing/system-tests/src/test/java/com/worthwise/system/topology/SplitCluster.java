@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
@@ -112,6 +115,16 @@ final class SplitCluster {
     void waitForSuccess(String operationId) {
         assertThat(operator.waitForOperation(operationId, TIMEOUT.multipliedBy(3)))
                 .matches(operation -> operation.state().equals("succeeded"), "succeeded");
+    }
+
+    RecoverLostNodeResponse recoverWithDataLoss(String calledName, String lostName) {
+        return cluster.callNode(
+                calledName,
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(lostName)
+                        .setAcceptDataLoss(true)
+                        .build());
     }
 
     /** Starts a split, and kills a follower that has acknowledged its entry and has not applied it. */
