@@ -21,5 +21,5 @@ The documented steps passed once with separate log nodes and once with all roles
 
 **Cost.** After a forced recovery, one more read at the leader for each round of failed fetches.
 
-**Still open,** with `storesOfAnAbandonedRecoveryRebuildThemselves`: the operator must empty those nodes, and the 503 of a search does not name the cause. I did not attempt an automatic rebuild.
+**Still open,** with `storesOfAnAbandonedRecoveryRebuildThemselves`: the operator must empty those nodes, as the stores' refusals say (`AbandonedStoresTest.searchAndStatusNameTheCause`). A search whose last attempt times out reports only that. I did not attempt an automatic rebuild.
 Routers and manifests accept only rising epochs. A second recovery could skip past the first one's epoch, but the lost nodes need none if they have replaced the recovered node.

@@ -16,7 +16,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- An automatic repair onto a spare node may [copy an abandoned recovery](bug-emptied-store-copies-an-abandoned-recovery.md) too.
 - After the recovery from a replay conflict, one page that was replayed before the conflict became `document_damaged`, once. The stores' reset may erase its only text.
 - If a restarting embedder answers 404, a [trial](bug-refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.

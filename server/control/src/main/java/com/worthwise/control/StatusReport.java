@@ -191,7 +191,10 @@ final class StatusReport {
                 continue;
             }
             StoreReplicaStatus reported = report.status();
-            replica.setState(reported.getState().name().toLowerCase(Locale.ROOT))
+            replica.setState(
+                            reported.getAbandonedRecovery()
+                                    ? "abandoned_recovery"
+                                    : reported.getState().name().toLowerCase(Locale.ROOT))
                     .setAppliedVersion(reported.getAppliedVersion())
                     .setSizeBytes(reported.getSizeBytes())
                     .setChunkCount(reported.getChunkCount())

@@ -2,6 +2,7 @@ package com.worthwise.store;
 
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.CopyRowsRequest;
@@ -65,6 +66,9 @@ final class MaintenanceHandlers {
         return startOnLoop(selector.getReplicaId(), (replica, result) -> {
             requireCaughtUp(replica);
             requireRange(replica, selector.getRange());
+            if (selector.hasPartitionEpoch()) {
+                requireNoLaterRecovery(replica, selector.getPartitionEpoch());
+            }
             replica.getReplicaDatabase().writeCheckpoint();
             result.complete(replica.getFiles());
         });
@@ -74,6 +78,9 @@ final class MaintenanceHandlers {
         return startOnLoop(request.getReplicaId(), (replica, result) -> {
             requireCaughtUp(replica);
             requireRange(replica, request.getRange());
+            if (request.hasPartitionEpoch()) {
+                requireNoLaterRecovery(replica, request.getPartitionEpoch());
+            }
             ReplicaDatabase database = replica.getReplicaDatabase();
             ReplicaDatabase.View view = database.createView();
             readInBackground(
@@ -195,6 +202,16 @@ final class MaintenanceHandlers {
             throw ReadScheduler.createUnavailableFailure(replica);
         }
         return store;
+    }
+
+    /** If the caller's log lacks the recovery, a copy would have versions above all of that log's, and count as current. */
+    private static void requireNoLaterRecovery(StoreReplica replica, long callerEpoch) {
+        if (PartitionEpochs.hasLaterRecovery(replica.getPartitionEpoch(), callerEpoch)) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "replicaId=" + replica.getReplicaId() + " has partitionEpoch=" + replica.getPartitionEpoch()
+                            + " from a forced recovery that callerEpoch=" + callerEpoch + " lacks");
+        }
     }
 
     private static void requireRange(StoreReplica replica, KeyRange range) {

@@ -52,7 +52,9 @@ final class PartitionTracker {
     private long failureCount;
 
     /** The manifest's epoch when the leader last lacked its forced recovery, or -1. */
-    private long abandonedEpoch = -1;
+    private volatile long abandonedEpoch = -1;
+
+    private volatile String abandonmentCause = "";
 
     PartitionTracker(
             StoreContext context, ReplicaFiles files, ReplicaManifest manifest, EventLoop loop, Runnable onChange) {
@@ -132,14 +134,25 @@ final class PartitionTracker {
             Futures.handleOnLoop(
                     readPartition(route),
                     loop,
-                    response -> compareEpochs(knownEpoch, response.getPartition()),
+                    response -> {
+                        boolean wasAbandoned = hasAbandonedRecovery();
+                        compareEpochs(knownEpoch, response.getPartition());
+                        if (hasAbandonedRecovery() != wasAbandoned) {
+                            onChange.run();
+                        }
+                    },
                     _ -> {});
         }
     }
 
-    /** Returns true if the replica has followed a forced recovery that the leader's log lacks. Call it on the loop. */
+    /** Returns true if the replica has followed a forced recovery that the leader's log lacks. */
     boolean hasAbandonedRecovery() {
-        return abandonedEpoch == manifest.getLocation().getEpoch();
+        return abandonedEpoch == getPartitionEpoch();
+    }
+
+    /** Returns the error message that applies while {@link #hasAbandonedRecovery} holds. */
+    String getAbandonmentCause() {
+        return abandonmentCause;
     }
 
     /** Acts on {@code partition} if it is the newest descriptor of the tracked partition. */
@@ -193,6 +206,10 @@ final class PartitionTracker {
 
     ReplicaManifest getManifest() {
         return manifest;
+    }
+
+    long getPartitionEpoch() {
+        return manifest.getLocation().getEpoch();
     }
 
     KeyRange getRange() {
@@ -254,11 +271,9 @@ final class PartitionTracker {
     private void compareEpochs(long knownEpoch, PartitionDescriptor current) {
         boolean abandoned = PartitionEpochs.hasLaterRecovery(knownEpoch, current.getEpoch());
         if (abandoned && abandonedEpoch != knownEpoch) {
-            LOGGER.error(
-                    "replicaId={} cannot serve: {}",
-                    manifest.getReplicaId(),
-                    PartitionEpochs.describeAbandonedRecovery(
-                            current.getPartitionId(), knownEpoch, current.getEpoch()));
+            abandonmentCause =
+                    PartitionEpochs.describeAbandonedRecovery(current.getPartitionId(), knownEpoch, current.getEpoch());
+            LOGGER.error("replicaId={} cannot serve: {}", manifest.getReplicaId(), abandonmentCause);
         }
         abandonedEpoch = abandoned ? knownEpoch : -1;
     }

@@ -86,7 +86,8 @@ final class ReplicaCopy {
                 DatabaseSelector.Builder selector = DatabaseSelector.newBuilder();
                 selector.getStoreReplicaBuilder()
                         .setReplicaId(source.getReplicaId())
-                        .setRange(tracker.getRange());
+                        .setRange(tracker.getRange())
+                        .setPartitionEpoch(tracker.getPartitionEpoch());
                 selectorsByAddress.put(source.getAddress(), selector.build());
             }
         }

@@ -37,8 +37,13 @@ public interface ReplicaHandle {
     /** Returns CATCHING_UP, READY_FOR_CUT_OVER, SERVING or RETIRED. A retired replica stays open for a grace period. */
     StoreReplicaStatus.State getState();
 
-    /** Returns true once the replica has applied everything that was committed when it was opened. */
+    /** Returns true once the replica has applied everything that was committed when it was opened, unless it {@link #hasAbandonedRecovery}. */
     boolean hasCaughtUp();
+
+    /** Returns true while the log's leader lacks a forced recovery that the replica has followed, so that their versions are not comparable. */
+    default boolean hasAbandonedRecovery() {
+        return false;
+    }
 
     long getAppliedVersion();
 

@@ -142,6 +142,7 @@ final class RowCopier {
         CopyRowsRequest.Builder request = CopyRowsRequest.newBuilder()
                 .setReplicaId(source.getReplicaId())
                 .setRange(tracker.getRange())
+                .setPartitionEpoch(tracker.getPartitionEpoch())
                 .setStartKey(part.startKey)
                 .setMaxBytes(Math.min(batchBytes, budget.getResponseBytes()));
         if (partIndex + 1 < parts.size()) {

@@ -156,6 +156,14 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return openStore == null ? getDatabase() : openStore.getFiles(getDatabase());
     }
 
+    long getPartitionEpoch() {
+        return tracker.getPartitionEpoch();
+    }
+
+    String getAbandonmentCause() {
+        return tracker.getAbandonmentCause();
+    }
+
     boolean wasOpenedIncomplete() {
         return openedIncomplete;
     }
@@ -220,6 +228,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 .setPartitionId(getRoute().getPartitionId())
                 .setShardId(getShard().getShardId())
                 .setState(state)
+                .setAbandonedRecovery(hasAbandonedRecovery())
                 .setAppliedVersion(checkpoint.getAppliedVersion())
                 .setChunkCount(Math.max(0, checkpoint.getChunkCount()))
                 .setCopyingFiles(copier != null && copier.isCopyingFiles())
@@ -274,7 +283,12 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean hasCaughtUp() {
-        return caughtUp;
+        return caughtUp && !hasAbandonedRecovery();
+    }
+
+    @Override
+    public boolean hasAbandonedRecovery() {
+        return tracker.hasAbandonedRecovery();
     }
 
     @Override
@@ -309,6 +323,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return sourceVersion >= tracker.getStartVersion()
                 && tracker.getStartVersion() >= 0
                 && !tracker.isRetired()
+                && !hasAbandonedRecovery()
                 && !isTransitionTarget()
                 && getShard().getOwnerReplicaId() == replicaId;
     }

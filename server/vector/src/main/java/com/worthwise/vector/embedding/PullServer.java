@@ -2,6 +2,7 @@ package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -71,6 +72,14 @@ public final class PullServer {
             throw new RpcException(
                     RpcStatus.REJECTED,
                     "the peer has " + model.description() + ", but the caller has " + request.getModelIdentity());
+        }
+        // An owner would wait for this replica's applied version, which a log without that recovery never reaches.
+        long epoch = replica.getShard().getEpoch();
+        if (replica.hasAbandonedRecovery()
+                || (request.getOwnerEpoch() > 0 && PartitionEpochs.hasLaterRecovery(epoch, request.getOwnerEpoch()))) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "the peer has epoch=" + epoch + " from a forced recovery that the log or the caller lacks");
         }
         WaitingPull pull = new WaitingPull(request);
         replica.getLoop().execute(() -> acceptPull(pull));

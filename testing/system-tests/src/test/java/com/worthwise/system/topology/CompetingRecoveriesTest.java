@@ -161,7 +161,6 @@ class CompetingRecoveriesTest {
     }
 
     @Test
-    @ExpectedToFail("A copy accepts a checkpoint above the leader's version")
     void storesThatAreEmptiedInTurnDoNotCopyAnAbandonedRecovery() {
         abandonRecovery();
         for (String name : listOtherNodes()) {
