@@ -14,4 +14,4 @@ A short probe still starts each round, because its failure is what suggests that
 **Tests.** `DegradedEmbedderTest`.
 
 **Cost.** Longer probes use some of an overloaded server's capacity. A chunk that a content filter forbids is no longer searchable through its parts.
-A server that sheds load with 500 can still cause a division, because some servers report a text that is too long in that way.
+A server that sheds load with 500 can [still cause a division](bug-lasting-overload-divides-chunks.md), because some servers report a text that is too long in that way.

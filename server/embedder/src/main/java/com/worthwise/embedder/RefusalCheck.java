@@ -15,6 +15,9 @@ public final class RefusalCheck {
 
     private static final String PADDING_WORD = " the";
 
+    /** The unique part of a probe can take a token for each character. */
+    private static final int PREFIX_TOKEN_MARGIN = 16;
+
     private static final int AMBIGUOUS_ROUND_COUNT = 4;
 
     /** An outage that ends before the first probe passes one round. */
@@ -35,6 +38,19 @@ public final class RefusalCheck {
         ByteString text = createProbeText(clock);
         int wordCount = Math.ceilDiv(Math.max(0, minSizeBytes - text.size()), PADDING_WORD.length());
         return text.concat(ByteString.copyFromUtf8(PADDING_WORD.repeat(wordCount)));
+    }
+
+    /** Returns a size at which a padded probe has at most the tokens and characters of {@code text}, given a token for each word. */
+    public static int computeCoveredProbeBytes(ByteString text) {
+        String characters = text.toStringUtf8();
+        int wordCount = 0;
+        for (int index = 1; index < characters.length(); index++) {
+            if (characters.charAt(index - 1) == ' ' && Character.isLetterOrDigit(characters.charAt(index))) {
+                wordCount++;
+            }
+        }
+        int maxWordCount = characters.codePointCount(0, characters.length()) / PADDING_WORD.length();
+        return Math.max(0, Math.min(wordCount, maxWordCount) - PREFIX_TOKEN_MARGIN) * PADDING_WORD.length();
     }
 
     public static boolean isProbeText(ByteString text) {

@@ -265,6 +265,61 @@ class DegradedEmbedderTest {
         assertThat(cluster.embedder.embeddedTexts).contains(text);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 390})
+    void status500ForALengthThatWasAcceptedDividesNoChunk(int wordCount) {
+        embedLongTextAndFailAboveLength(400);
+        String text = "word ".repeat(wordCount);
+        cluster.log.putDocument("w", "page", text);
+        cluster.runFor(1_500_000);
+        assertThat(countLateEdits(10)).isZero();
+        assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
+
+        cluster.embedder.faults = _ -> null;
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
+
+        assertThat(cluster.embedder.embeddedTexts).contains(text);
+    }
+
+    @Test
+    void loweredLengthLimitThatGivesStatus500DelaysOnlyTheFirstDivision() {
+        embedLongTextAndFailAboveLength(400);
+        cluster.log.putDocument("w", "page", "word ".repeat(150));
+        cluster.waitUntilEmbedded(2, Duration.ofMinutes(35));
+
+        cluster.log.putDocument("w", "page", "next ".repeat(150));
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(150));
+
+        cluster.assertConverged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, false", "яя, false", "a, true", "lengthy, true"})
+    void acceptedTextAtTheLengthLimitDelaysNoDivision(String word, boolean limitCountsWords) {
+        String acceptedText = (word + " ").repeat(201);
+        cluster.embedder.faults = inputs -> inputs.stream()
+                        .anyMatch(input -> limitCountsWords
+                                ? input.split(" ", -1).length > 202
+                                : input.length() > acceptedText.length())
+                ? new EmbeddingException(Kind.INPUT, "failed", null, 500)
+                : null;
+        cluster.log.putDocument("w", "earlier", acceptedText);
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(5));
+
+        cluster.log.putDocument("w", "page", "word ".repeat(300));
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(150));
+
+        cluster.assertConverged();
+    }
+
+    private void embedLongTextAndFailAboveLength(int maxLength) {
+        cluster.log.putDocument("w", "earlier", "earlier ".repeat(200));
+        cluster.assertConverged();
+        cluster.embedder.faults = inputs -> String.join("", inputs).length() > maxLength
+                ? new EmbeddingException(Kind.INPUT, "failed", null, 500)
+                : null;
+    }
+
     @Test
     void repeatedOutagesRejectAndDelayNoChunk() {
         cluster.embedder.faults =

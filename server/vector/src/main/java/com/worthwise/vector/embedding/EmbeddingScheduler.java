@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,9 @@ public final class EmbeddingScheduler {
 
     /** Status 500 for a long probe can mean overload. It suggests a length limit once it has been consistent for this long. */
     private static final long LENGTH_LIMIT_DELAY_MILLIS = 120_000;
+
+    /** The same for a length that the server has accepted before. */
+    private static final long LOWERED_LIMIT_DELAY_MILLIS = 1_800_000;
 
     private static final Duration PROBE_GRACE_PERIOD = Duration.ofSeconds(5);
     private static final int MAX_SUSPECT_DOCUMENT_COUNT = 1024;
@@ -85,6 +90,9 @@ public final class EmbeddingScheduler {
 
     /** The documents whose last call failed as one with a harmful input does. Their other chunks are suspect too. */
     private final SequencedSet<ByteString> suspectDocumentKeys = new LinkedHashSet<>();
+
+    /** The size of the longest probe that is no longer than an input which the server has accepted. */
+    private final AtomicInteger acceptedProbeBytes = new AtomicInteger();
 
     private boolean lastCallSucceeded = true;
     private long lastFailureMillis = Long.MIN_VALUE;
@@ -161,6 +169,13 @@ public final class EmbeddingScheduler {
 
     private List<EmbeddingTask> recordVectors(Call call, List<float[]> vectors) {
         boolean sizeFailedBefore = call.tasks.stream().anyMatch(EmbeddingTask::isRepeatingFailedSize);
+        if (!call.probe) {
+            ByteString longestInput = call.tasks.stream()
+                    .map(EmbeddingTask::getNextInput)
+                    .max(Comparator.comparingInt(ByteString::size))
+                    .orElseThrow();
+            acceptedProbeBytes.accumulateAndGet(RefusalCheck.computeCoveredProbeBytes(longestInput), Math::max);
+        }
         for (int index = 0; index < call.tasks.size(); index++) {
             call.tasks.get(index).recordVector(vectors.get(index), encoder);
         }
@@ -440,7 +455,7 @@ public final class EmbeddingScheduler {
         }
         EmbeddingTask first = call.tasks.getFirst();
         if (inputSuspected && call.probe) {
-            first.recordProbeFailure(isLengthLimitPossible(first, exception, nowMillis));
+            recordProbeInputFailure(first, exception, nowMillis);
             if (!first.withdrawn) {
                 deferTasks(call, RETRY_POLICY.getDelay((long) first.probeFailureCount + first.paddedProbeFailureCount));
                 return List.of();
@@ -515,6 +530,28 @@ public final class EmbeddingScheduler {
                 || !crashBackoff.hasRecentCrash(call.tasks.getFirst().getWorkspaceKey());
         if (call.afterSuccess && (ambiguous ? call.suspect : exception.isModelFailure() && countable)) {
             crashBackoff.recordFailure(call.tasks, nowMillis);
+        }
+    }
+
+    /** A model failure counts as a length limit only after a control probe, of a length that the server has accepted before. */
+    private void recordProbeInputFailure(EmbeddingTask task, EmbeddingException exception, long nowMillis) {
+        boolean limitPossible = isLengthLimitPossible(task, exception, nowMillis);
+        int controlBytes = Math.min(acceptedProbeBytes.get(), task.getPaddedProbeBytes());
+        if (!limitPossible || !exception.isModelFailure() || controlBytes == 0) {
+            task.recordProbeFailure(limitPossible);
+            return;
+        }
+        boolean controlFailed = task.controlProbeBytes > 0;
+        task.recordProbeFailure(false);
+        if (!controlFailed) {
+            task.controlProbeBytes = controlBytes;
+        } else if (nowMillis - task.paddedProbeFailureMillis >= LOWERED_LIMIT_DELAY_MILLIS) {
+            acceptedProbeBytes.set(0);
+        } else {
+            lastInconsistencyMillis = nowMillis;
+            LOGGER.warn(
+                    "long chunks wait, because the embedder fails for a length that it has accepted: probeBytes={}",
+                    controlBytes);
         }
     }
 

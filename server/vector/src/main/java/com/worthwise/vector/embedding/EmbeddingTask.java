@@ -48,6 +48,9 @@ final class EmbeddingTask {
     /** When a padded probe first got a {@link EmbeddingException#isModelFailure model failure}. */
     long paddedProbeFailureMillis = NEVER;
 
+    /** 0, or the size of the due control probe, which the embedder's length limit allows. Its success rules out overload. */
+    int controlProbeBytes;
+
     /** True if the embedder works, and refuses the chunk in every form or crashes on it. */
     boolean rejected;
 
@@ -106,12 +109,13 @@ final class EmbeddingTask {
     }
 
     boolean isProbing() {
-        return remainingCrashProbeCount > 0 || refusalCheck.isProbeDue();
+        return controlProbeBytes > 0 || remainingCrashProbeCount > 0 || refusalCheck.isProbeDue();
     }
 
     /** Returns true if a success of the next call would show that the size of a failed probe was not its cause. */
     boolean isRepeatingFailedSize() {
         return paddedProbeFailureMillis != NEVER
+                && controlProbeBytes == 0
                 && !paddedProbeRefused
                 && !input.isDivided()
                 && (paddedProbeDue || !isProbing());
@@ -119,6 +123,9 @@ final class EmbeddingTask {
 
     /** Returns the size to pad the due probe to, or 0 for a short probe. */
     int getPaddedProbeBytes() {
+        if (controlProbeBytes > 0) {
+            return controlProbeBytes;
+        }
         return paddedProbeDue ? getNextInput().size() : 0;
     }
 
@@ -134,6 +141,11 @@ final class EmbeddingTask {
     /** Records the {@code vector} of {@link #getNextInput}. */
     void recordVector(float[] vector, AdaptiveEncoder encoder) {
         inputFailedLast = false;
+        if (controlProbeBytes > 0) {
+            controlProbeBytes = 0;
+            paddedProbeRefused = true;
+            return;
+        }
         if (remainingCrashProbeCount > 0) {
             rejected = --remainingCrashProbeCount == 0 && chunk.crashCount >= MAX_CRASH_COUNT;
             return;
@@ -181,6 +193,7 @@ final class EmbeddingTask {
 
     /** {@code lengthLimitPossible} is true if the model may never accept a probe of that size. */
     void recordProbeFailure(boolean lengthLimitPossible) {
+        controlProbeBytes = 0;
         if (paddedProbeDue) {
             paddedProbeFailureCount++;
             paddedProbeRefused |= lengthLimitPossible;
