@@ -8,6 +8,6 @@
   alternate with probes. A replica that has handed over takes part as a substitute, and only if no peer embeds, so a working peer keeps the shard.
 - **Not chosen.** Probing with a text that has succeeded would send deleted text to the embedder. A second wording could be refused too.
 - **Still open.** Probes that get 424, 429, 5xx or no response start no trial. Those are the responses of a server that restarts or is overloaded, and a trial could send it the text that crashed it.
-  [One refused page can also block the others](bug-trial-repeats-refused-batch.md).
+  [One refused page could also block the others](bug-trial-repeats-refused-batch.md).
 - **Tests.** `DegradedEmbedderTest.serverThatRefuse*`, `refusedChunkWhoseProbes*` and `ownerWhoseCallsAreRefused*`. `serverThatAnswersOnlyProbesWithStatus500*` is expected to fail.
 - **Cost.** A server that refuses everything on all nodes gets batches for 3 s of each minute.

@@ -470,7 +470,6 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("Each trial ends before it has separated the refused chunk from its batch")
     void refusedChunkWhoseProbesAreRefusedStopsNoOtherPageOfItsWorkspace() {
         EmbeddingException refusal = new EmbeddingException(Kind.CONFIGURATION, "refused");
         cluster.embedder.faults = _ -> refusal;
@@ -485,6 +484,24 @@ class DegradedEmbedderTest {
         cluster.runFor(600_000);
 
         assertThat(cluster.listHashes(1, "w")).hasSize(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3600})
+    void refusedFirstChunkIsNotSentInEveryTrial(int outageSeconds) {
+        EmbeddingException refusal = new EmbeddingException(Kind.CONFIGURATION, "refused");
+        cluster.embedder.faults = _ -> refusal;
+        cluster.getReplica(2).node.kill();
+        putFailingPage(1);
+        cluster.importDocuments("w", 30, 1);
+        cluster.runFor(outageSeconds * 1000L);
+
+        cluster.embedder.faults = inputs -> isProbe(inputs) || hasFailingInput(inputs) ? refusal : null;
+        cluster.runFor(600_000);
+
+        assertThat(cluster.listHashes(1, "w")).hasSize(30);
+        cluster.embedder.faults = _ -> null;
+        cluster.assertConverged();
     }
 
     @Test

@@ -268,6 +268,11 @@ public final class EmbeddingScheduler {
         crashBackoff.removeExpiredCrashes(nowMillis);
         while (queue.skipWorkspaces(skippedKeys)) {
             EmbeddingTask task = queue.takeNext();
+            if (task.remainingSkipCount > 0) {
+                task.remainingSkipCount--;
+                queue.addLast(task);
+                continue;
+            }
             ByteString workspaceKey = task.getWorkspaceKey();
             long resumeMillis = crashBackoff.getResumeMillis(workspaceKey);
             if (!task.isProbing() && crashBackoff.isOutcomeUnknown(task)) {
@@ -454,6 +459,10 @@ public final class EmbeddingScheduler {
             }
         }
         EmbeddingTask first = call.tasks.getFirst();
+        if (call.healthCheck && !call.probe && exception.isRefusal()) {
+            call.tasks.forEach(task -> task.chunk.trialIsolationSize = task.isolationSize);
+            first.chunk.trialRefusalCount += call.tasks.size() == 1 ? 1 : 0;
+        }
         if (inputSuspected && call.probe) {
             recordProbeInputFailure(first, exception, nowMillis);
             if (!first.withdrawn) {

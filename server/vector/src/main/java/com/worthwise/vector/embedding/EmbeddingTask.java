@@ -34,6 +34,9 @@ final class EmbeddingTask {
     /** 0, or after a failure that an input may have caused: the most tasks, all of one workspace, in its next batch. */
     int isolationSize;
 
+    /** How often the task still moves to the end of its queue, so that a trial starts with the least refused chunk. */
+    int remainingSkipCount;
+
     /** The consecutive calls with this task that failed as they do in an outage, without throttling. */
     int ambiguousFailureCount;
 
@@ -89,7 +92,8 @@ final class EmbeddingTask {
         this.source = source;
         // A long outage withdraws every task, also the one that caused it.
         ambiguousFailureCount = chunk.failedCallCount;
-        isolationSize = chunk.failedCallCount > 1 ? 1 : 0;
+        isolationSize = chunk.failedCallCount > 1 ? 1 : chunk.trialIsolationSize;
+        remainingSkipCount = chunk.trialRefusalCount;
     }
 
     ByteString getWorkspaceKey() {

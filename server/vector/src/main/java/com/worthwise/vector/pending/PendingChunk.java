@@ -15,6 +15,12 @@ public final class PendingChunk {
     /** The calls with this text that began while the embedder worked, and failed as in an outage. The task owns it too. */
     public int failedCallCount;
 
+    /** The task's batch size limit after the last refused trial call with this text, or 0. The end of a trial withdraws the task. */
+    public int trialIsolationSize;
+
+    /** The refused trial calls that had only this text. The task owns both fields. */
+    public int trialRefusalCount;
+
     private final PendingDocument document;
 
     private final ChunkHash hash;
