@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -61,6 +63,8 @@ final class RocksDatabase implements Database {
     private final BufferBudget.Buffer memtables;
     /** Guards the two totals. */
     private final Object sizeLock = new Object();
+    /** Keeps concurrent flushes from making each other repeat without end. */
+    private final Lock flushLock = new ReentrantLock(true);
 
     private volatile boolean stallLimitsChecked;
     private long writtenBytes;
@@ -138,15 +142,32 @@ final class RocksDatabase implements Database {
         stallLimitsChecked = true;
     }
 
+    /**
+     * RocksDB 11.8 can end an atomic flush with an earlier one that is still running, because it compares each table with the
+     * memtable ID of another. So only the absence of immutable memtables proves that the rows are durable.
+     */
     @Override
     public void flush() {
+        flushLock.lock();
+        try {
+            long flushingBytes;
+            do {
+                flushingBytes = updateSize(0, 0);
+                flushMemtables();
+            } while (hasUnfinishedFlush());
+            long durableBytes = flushingBytes;
+            handle.runGuarded(_ -> updateSize(0, durableBytes));
+        } finally {
+            flushLock.unlock();
+        }
+    }
+
+    private void flushMemtables() {
         updateStallLimits();
-        long flushingBytes = updateSize(0, 0);
         handle.runGuarded(database -> {
             try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
                 database.flush(options, handle.getFamilies());
             }
-            updateSize(0, flushingBytes);
         });
     }
 

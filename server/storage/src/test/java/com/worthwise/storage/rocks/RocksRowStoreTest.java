@@ -12,11 +12,14 @@ import com.worthwise.storage.file.LocalVolume;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 
 class RocksRowStoreTest {
     private static final List<Table> TABLES =
@@ -77,6 +80,41 @@ class RocksRowStoreTest {
         }
     }
 
+    /** The second table has the higher memtable IDs, and the running flush has only rows of the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushDuringAnotherFlushWaitsForItsOwnRows(boolean startedByCompaction) {
+        AtomicBoolean hookDelayed = new AtomicBoolean();
+        CompletableFuture<Boolean> hookEntered = new CompletableFuture<>();
+        try (RocksDatabase database =
+                (RocksDatabase) new RocksRowStore(new LocalVolume(directory), Runnable::run, 16 << 20)
+                        .openRows("", TABLES, () -> {
+                            if (hookDelayed.get()) {
+                                hookEntered.complete(true);
+                                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+                            }
+                        })) {
+            for (int size = 1; size <= 5; size++) {
+                putRow(database, TABLES.getLast(), new byte[size]);
+                database.flush();
+            }
+            hookDelayed.set(true);
+            putRow(database, TABLES.getFirst(), new byte[1]);
+            CompletableFuture<Void> runningFlush = CompletableFuture.runAsync(
+                    startedByCompaction
+                            ? () -> database.compactFiles(
+                                    TABLES.getFirst(), new byte[0], new byte[0], BottommostLevelCompaction.kForce)
+                            : database::flush);
+            hookEntered.join();
+            putRow(database, TABLES.getLast(), new byte[6]);
+
+            database.flush();
+
+            assertThat(database.getDurableValue(TABLES.getLast(), new byte[1])).hasSize(6);
+            runningFlush.join();
+        }
+    }
+
     @Test
     void flushesLargestDatabaseInsteadOfWriter() {
         RowStore store = new RocksRowStore(new LocalVolume(directory), Runnable::run, 16 << 20);
@@ -91,6 +129,12 @@ class RocksRowStoreTest {
             assertThat(busyDatabase.getDurableValue(TABLES.getFirst(), new byte[1]))
                     .isNull();
         }
+    }
+
+    private static void putRow(Database database, Table table, byte[] value) {
+        WriteBatch batch = new WriteBatch();
+        batch.put(table, new byte[1], value);
+        database.write(batch);
     }
 
     private static void putRows(Database database, byte[] value) {
