@@ -16,7 +16,7 @@ Without a result, a delete or restriction of a page removes readers and changes 
 **Tests.** `SalvagedWritesTest.refusedConditionalWritesNeverApply` runs 100 seeds of serial and concurrent writes, with large rows and small edits. Without the fix, 42 fail.
 Also `conditionIsUnknown*` and `deleteWithAnUnknown*`. In the tester's script, 0 of 33 refused deletions applied.
 
-**Open.** A write without a result is dropped even if it had succeeded, because the unapplied write changed nothing: `conditionalDeleteAfterAConcurrentRefusedWriteIsKept`.
-Entries of earlier releases have no results. An exact one needs the leader to wait for the unapplied write, which was not tried.
+**Later.** A write without a result was dropped even if it had succeeded. The leader now [predicts the result](bug-refused-write-removes-readers.md).
+Entries of earlier releases have no results.
 
 **Cost,** not measured. The leader keeps a set of the keys of each unapplied entry, and decodes the row of a conditional write once more. Without a current hint, it reads that row on the event loop.

@@ -93,3 +93,8 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest`, `StoredValuesTest` and others | Added cases, new constructor arguments | Equivalent | None |
 | `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |
+
+## With the prediction of conditions
+
+`SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bug-refused-write-removes-readers.md), and so contradicted
+`conditionalDeleteAfterAConcurrentRefusedWriteIsKept`. An expired proposal now precedes its writes. The writes and the assertions are the same.

@@ -158,22 +158,20 @@ final class SalvagedWritesTest {
 
     @Test
     void deleteWithAnUnknownOutcomeOnlyRemovesTheReaders() {
-        salvageDeleteAfterARefusedWrite();
+        salvageDeleteAfterARefusedWrite(CompletableFuture.failedFuture(new IllegalStateException("expired")));
 
         assertThat(readText()).isEqualTo("text");
         assertThat(readRow().getReaders().getValuesList()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("The leader records no result for a condition that depends on an unapplied write")
     void conditionalDeleteAfterAConcurrentRefusedWriteIsKept() {
-        salvageDeleteAfterARefusedWrite();
+        salvageDeleteAfterARefusedWrite(CompletableFuture.completedFuture(true));
 
         assertThat(readRow().hasHeader()).isFalse();
     }
 
     @Test
-    @ExpectedToFail("Without a recorded result, a delete removes the readers although it was refused")
     void refusedDeleteAfterAConcurrentWriteKeepsTheReaders() {
         loseWrite(Operations.createPut(OTHER_KEY, "lost"));
         long version = salvageWrite(Operations.createPut(KEY, "text"));
@@ -182,9 +180,23 @@ final class SalvagedWritesTest {
         assertThat(readRow().getReaders().getValuesList()).containsExactly("alice");
     }
 
-    private void salvageDeleteAfterARefusedWrite() {
+    @Test
+    @ExpectedToFail("The leader predicts no condition past an unapplied change of the workspace")
+    void conditionalRestoreAfterAConcurrentReopeningIsKept() {
+        writeBeforeTheGap(Operations.createWorkspaceDeletion(0));
+        loseWrite(Operations.createPut(Operations.createKey(1, "page"), "lost"));
+
+        salvageWrite(
+                Operations.createReopening(0, 1),
+                Operations.createPut(KEY, "text").toBuilder()
+                        .setRestore(Restore.newBuilder().setIfUnchangedSince(1))
+                        .build());
+    }
+
+    private void salvageDeleteAfterARefusedWrite(CompletableFuture<?> previousProposal) {
         loseWrite(Operations.createPut(OTHER_KEY, "lost"));
         long version = salvageWrite(Operations.createPut(KEY, "text"));
+        proposeWrite(original.prepareWrite(List.of()), previousProposal);
         salvageWrite(
                 addIfVersion(Operations.createPut(KEY, "refused"), version - 1),
                 addIfVersion(Operations.createDelete(KEY), version));

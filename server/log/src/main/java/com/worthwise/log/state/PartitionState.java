@@ -128,6 +128,14 @@ public final class PartitionState {
         return response.build();
     }
 
+    /** Evaluates {@code operation} with the flags and the only hint of {@code command}, and writes nothing. Call it on the event loop. */
+    public boolean wouldAssignVersion(WriteOperation operation, LogCommand command) {
+        WriteTransaction transaction = new WriteTransaction(database, versionMap, command, applied.position());
+        transaction.applyOperation(
+                operation, command.getHints(0), applied.partition().getRange());
+        return transaction.getLastVersion() != applied.getAppliedVersion();
+    }
+
     /** Returns the first of {@code unappliedCommands} that fails a {@link ReplayCheck}. */
     public Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
         long lastIndex = applied.position().getReplayCheckIndex();

@@ -10,11 +10,12 @@ import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.VersionConditions;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.runtime.rpc.RpcException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /**
  * Records in a hint whether its operation's version condition will hold. A recovery past a lost entry cannot evaluate the condition,
@@ -23,53 +24,92 @@ import java.util.concurrent.Future;
 public final class ConditionRecorder {
     private final PartitionState state;
     private final List<ProposedEntry> unappliedEntries = new ArrayList<>();
-    private Set<ByteString> entryKeys = new HashSet<>();
+    private UnappliedOperations entryOperations = new UnappliedOperations();
     private long entryCount;
     private long lastAppliedNumber;
     private long lastFailedNumber;
 
-    private record ProposedEntry(long number, Set<ByteString> keys, Future<?> proposal) {}
+    private record ProposedEntry(long number, UnappliedOperations operations, Future<?> proposal) {}
 
     public ConditionRecorder(PartitionState state) {
         this.state = state;
     }
 
+    /** Before an entry with a condition, the group must have appended or refused every earlier proposal. */
     public void startEntry() {
-        unappliedEntries.removeIf(entry -> {
-            Future.State outcome = entry.proposal().state();
-            if (outcome == Future.State.SUCCESS) {
-                lastAppliedNumber = Math.max(lastAppliedNumber, entry.number());
-            } else if (outcome != Future.State.RUNNING) {
-                lastFailedNumber = Math.max(lastFailedNumber, entry.number());
-            }
-            return outcome != Future.State.RUNNING;
-        });
-        entryKeys = new HashSet<>();
+        removeFinishedEntries();
+        entryOperations = new UnappliedOperations();
     }
 
     /** Returns {@code hint} with the result, if that is certain. Call it for every operation of the entry, in order. */
     public RowHint recordOperation(WriteOperation operation, RowHint hint, long hintVersion) {
-        RowHint recorded = hint;
-        if (VersionConditions.hasCondition(operation)) {
-            boolean holds = evaluateCondition(operation, hint, hintVersion);
-            // Versions only increase, so no unapplied write can satisfy a condition on a version that a client has
-            // seen.
-            if (!holds || !hasUnappliedWrite(operation)) {
-                recorded = hint.toBuilder().setConditionHolds(holds).build();
-            }
+        Optional<Boolean> holds = VersionConditions.hasCondition(operation)
+                ? predictResult(operation, hint, hintVersion)
+                : Optional.empty();
+        if (!operation.hasDeleteWorkspace() || holds.orElse(true)) {
+            entryOperations.addOperation(operation, hint, hintVersion);
         }
-        entryKeys.add(operation.getKey());
-        return recorded;
+        return holds.isEmpty()
+                ? hint
+                : hint.toBuilder().setConditionHolds(holds.get()).build();
     }
 
     public void finishEntry(Future<?> proposal) {
-        unappliedEntries.add(new ProposedEntry(++entryCount, entryKeys, proposal));
+        unappliedEntries.add(new ProposedEntry(++entryCount, entryOperations, proposal));
+        entryOperations = new UnappliedOperations();
     }
 
-    private boolean evaluateCondition(WriteOperation operation, RowHint hint, long hintVersion) {
+    /** Releases the operations of the proposals that have completed. */
+    void removeFinishedEntries() {
+        unappliedEntries.removeIf(entry -> {
+            Future.State outcome = entry.proposal().state();
+            if (outcome == Future.State.SUCCESS) {
+                lastAppliedNumber = Math.max(lastAppliedNumber, entry.number());
+            } else if (outcome == Future.State.FAILED
+                    && !RpcException.fromFailure(entry.proposal().exceptionNow())
+                            .getStatus()
+                            .isDefiniteRefusal()) {
+                lastFailedNumber = Math.max(lastFailedNumber, entry.number());
+            }
+            return outcome != Future.State.RUNNING;
+        });
+    }
+
+    /** A proposal that timed out can still apply, until a later one has applied. */
+    boolean hasExpiredProposal() {
+        return lastFailedNumber > lastAppliedNumber;
+    }
+
+    private Optional<Boolean> predictResult(WriteOperation operation, RowHint hint, long hintVersion) {
         ByteString key = operation.getKey();
-        WorkspaceRow workspace =
-                LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(Keys.getWorkspaceKey(key)));
+        ByteString workspaceKey = Keys.getWorkspaceKey(key);
+        WorkspaceRow workspace = LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(workspaceKey));
+        // Versions only increase, so no unapplied write can satisfy a condition on a version that a client has seen.
+        if (!evaluateCondition(operation, hint, hintVersion, workspace)) {
+            return Optional.of(false);
+        }
+        if (hasExpiredProposal()
+                || streamEntries()
+                        .anyMatch(entry -> entry.changesWorkspace(workspaceKey, state)
+                                || (operation.hasRestore() && entry.mayOverwriteWorkspace(workspaceKey)))) {
+            return Optional.empty();
+        }
+        if (streamEntries().noneMatch(entry -> entry.changesDocument(key, state))) {
+            return Optional.of(true);
+        }
+        return operation.getRestore().getIfUnchangedSince() > state.getApplied().getAppliedVersion()
+                ? Optional.empty()
+                : Optional.of(false);
+    }
+
+    /** In log order, ending with the current entry. */
+    private Stream<UnappliedOperations> streamEntries() {
+        return Stream.concat(unappliedEntries.stream().map(ProposedEntry::operations), Stream.of(entryOperations));
+    }
+
+    private boolean evaluateCondition(
+            WriteOperation operation, RowHint hint, long hintVersion, WorkspaceRow workspace) {
+        ByteString key = operation.getKey();
         if (operation.hasDeleteWorkspace()) {
             return operation.getIfVersion() == workspace.getLatestVersion();
         }
@@ -78,19 +118,5 @@ public final class ConditionRecorder {
         return operation.hasRestore()
                 ? VersionConditions.isUnchanged(operation.getRestore(), row, workspace.getDeletedVersion())
                 : VersionConditions.matchesVersion(operation, row);
-    }
-
-    private boolean hasUnappliedWrite(WriteOperation operation) {
-        // A proposal that timed out can still apply, until a later one has applied.
-        return lastFailedNumber > lastAppliedNumber
-                || affectsCondition(entryKeys, operation)
-                || unappliedEntries.stream().anyMatch(entry -> affectsCondition(entry.keys(), operation));
-    }
-
-    private static boolean affectsCondition(Set<ByteString> keys, WriteOperation operation) {
-        ByteString key = operation.getKey();
-        return operation.hasDeleteWorkspace()
-                ? keys.stream().map(Keys::getWorkspaceKey).anyMatch(key::equals)
-                : keys.contains(key) || keys.contains(Keys.getWorkspaceKey(key));
     }
 }

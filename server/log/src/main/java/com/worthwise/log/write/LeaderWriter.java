@@ -64,6 +64,9 @@ public final class LeaderWriter {
     /** True if the queue's requests wait for reports or for an entry to apply, rather than for a timer. */
     private boolean blocked;
 
+    /** The requests of the next entry, while its conditions cannot be predicted. The queue waits behind them. */
+    private List<QueuedWrite> delayedWrites = List.of();
+
     private int unappliedEntryCount;
     private long unchangedSummaryCount;
     private long lastProposalNanos;
@@ -164,6 +167,14 @@ public final class LeaderWriter {
     /** Refuses the requests that have not been proposed. The group decides the outcome of the others. */
     public void close() {
         queue.close(group.createNotLeaderException());
+        failWrites(takeDelayedWrites(), group.createNotLeaderException());
+    }
+
+    static LogCommand.Builder createWriteCommand(long hintVersion) {
+        return LogCommand.newBuilder()
+                .setOrdersFields(true)
+                .setTracksLostSources(true)
+                .setHintVersion(hintVersion);
     }
 
     private void prepareAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
@@ -210,13 +221,53 @@ public final class LeaderWriter {
 
     private void proposeQueuedWrites() {
         while (true) {
-            blocked = collectingReports || unappliedEntryCount >= MAX_UNAPPLIED_ENTRY_COUNT;
+            blocked = collectingReports || !delayedWrites.isEmpty() || unappliedEntryCount >= MAX_UNAPPLIED_ENTRY_COUNT;
             List<QueuedWrite> writes = blocked ? List.of() : queue.takeEntry();
             if (writes.isEmpty()) {
                 return;
             }
-            proposeEntry(writes);
+            if ((unappliedEntryCount > 0 || conditions.hasExpiredProposal())
+                    && writes.stream().anyMatch(write -> write.prepared().hasCondition())) {
+                // The group appends or refuses each earlier proposal in a task that precedes this one.
+                delayedWrites = writes;
+                group.getEventLoop().execute(this::proposeDelayedWrites);
+            } else {
+                proposeEntry(writes);
+            }
         }
+    }
+
+    private void proposeDelayedWrites() {
+        if (delayedWrites.isEmpty()) {
+            return;
+        }
+        conditions.startEntry();
+        if (conditions.hasExpiredProposal()) {
+            // Once this empty entry has applied, so has the expired one.
+            CompletableFuture<WriteResponse> barrier = proposeCommand(LogCommand.newBuilder(), WriteResponse.class);
+            conditions.finishEntry(barrier);
+            Futures.handleOnLoop(barrier, group.getEventLoop(), _ -> proposeDelayedWrites(), this::refuseDelayedWrites);
+            return;
+        }
+        proposeEntry(takeDelayedWrites());
+        resumeProposing();
+    }
+
+    private void refuseDelayedWrites(Throwable barrierFailure) {
+        RpcException cause = RpcException.fromFailure(barrierFailure);
+        failWrites(
+                takeDelayedWrites(),
+                cause.getStatus().isDefiniteRefusal()
+                        ? cause
+                        : new RpcException(
+                                RpcStatus.UNAVAILABLE, "an earlier entry has not committed: " + cause.getMessage()));
+        resumeProposing();
+    }
+
+    private List<QueuedWrite> takeDelayedWrites() {
+        List<QueuedWrite> writes = delayedWrites;
+        delayedWrites = List.of();
+        return writes;
     }
 
     private void proposeEntry(List<QueuedWrite> writes) {
@@ -225,10 +276,7 @@ public final class LeaderWriter {
                 .min()
                 .orElseThrow();
         BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis(), hintVersion);
-        LogCommand.Builder command = LogCommand.newBuilder()
-                .setOrdersFields(true)
-                .setTracksLostSources(true)
-                .setHintVersion(hintVersion);
+        LogCommand.Builder command = createWriteCommand(hintVersion);
         // For each operation in order, its refusal, or null if it is in the command.
         List<@Nullable Outcome> refusals = new ArrayList<>();
         int deltaCount = 0;
@@ -288,6 +336,7 @@ public final class LeaderWriter {
     private void finishEntry(BacklogAdmission.Reservation reservation) {
         reservation.release();
         unappliedEntryCount--;
+        conditions.removeFinishedEntries();
         resumeProposing();
     }
 

@@ -2,6 +2,7 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.RowHint;
+import com.worthwise.log.state.VersionConditions;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.List;
 
@@ -19,6 +20,10 @@ public record PreparedWrite(
 
     long sumRowBytes() {
         return rowSizes.stream().mapToLong(rowBytes -> Math.max(0, rowBytes)).sum();
+    }
+
+    boolean hasCondition() {
+        return operations.stream().anyMatch(VersionConditions::hasCondition);
     }
 
     long getHintBytes() {
