@@ -172,6 +172,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         boolean idleLearner = trusted && catchUp == null && content.isEmpty();
         if (envelope.getRecipientId() != context.self().getReplicaId()
                 || (engine == null && !idleLearner)
+                || ForcedRecovery.isFromFormerMember(envelope, content)
                 || !links.checkFence(envelope)) {
             return;
         }

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes one replica's {@link LogContent} and appends each change to the WAL. A change is visible at once and durable
@@ -136,14 +137,28 @@ public final class ReplicaLog {
     /** Blocks until it is durable that this replica may have acknowledged the entries through {@code position}. */
     public void storeLostPosition(LogPosition position) {
         if (Positions.isAfter(position, salvaged.getLastPosition())) {
-            wal.getSalvage()
-                    .storeRecords(
-                            logId,
-                            List.of(WalRecord.newBuilder()
-                                    .setLostPosition(position)
-                                    .build()));
-            salvaged = wal.getSalvage().getLog(logId);
+            storeSalvagedRecords(
+                    List.of(WalRecord.newBuilder().setLostPosition(position).build()));
         }
+    }
+
+    /**
+     * Atomically stores {@code snapshot} and {@code entries} as salvaged records, and blocks until that is durable. They must continue
+     * the log in a new term. If the caller crashes while it appends them, the next start appends the rest.
+     */
+    public void storeContinuation(@Nullable SnapshotManifest snapshot, List<Entry> entries) {
+        syncNow();
+        List<WalRecord> records = new ArrayList<>();
+        int previousTerm = content.getLastPosition().getTerm();
+        if (snapshot != null) {
+            records.add(WalRecord.newBuilder().setSnapshot(snapshot).build());
+            previousTerm = snapshot.getPosition().getTerm();
+        }
+        for (Entry entry : entries) {
+            records.add(createEntryRecord(entry).setPreviousTerm(previousTerm).build());
+            previousTerm = entry.getTerm();
+        }
+        storeSalvagedRecords(records);
     }
 
     /** Returns the intact entries that a gap separates from the log. */
@@ -228,6 +243,11 @@ public final class ReplicaLog {
     public void releaseResources() {
         content.discardAllEntries();
         wal.removePin(logId);
+    }
+
+    private void storeSalvagedRecords(List<WalRecord> records) {
+        wal.getSalvage().storeRecords(logId, records);
+        salvaged = wal.getSalvage().getLog(logId);
     }
 
     private WalRecord.Builder createEntryRecord(Entry entry) {
