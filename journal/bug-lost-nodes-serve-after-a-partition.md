@@ -24,8 +24,27 @@ their own write. The survivor of an earlier recovery exited at three starts of t
 
 **Cost.** One more field in the controller's state and commands, and four messages a second to each lost log node's address.
 
-**Still open,** each with a test that is expected to fail: if a condition does not hold, both clusters serve, and the notified node only logs an error.
-By reading, a clock that was ahead during a recovery, by more than the time until the next, and was corrected since, halts the wrong cluster. Its data stays.
+## Where a condition does not hold
+
+Both clusters still served, and the notified node only logged an error.
+
+| Case | Fix | Test in `CompetingRecoveriesTest` |
+|---|---|---|
+| A partition has two undeclared members, or the two clocks disagree on the order | The node reports the notice in its heartbeat. Its controller's gateways answer 503 with the cause, until 5 s after the last report | `secondClusterStops*`, `secondClusterWithUndeclared*`, `gatewaysWaitForAnOperator*` |
+| No running node was declared lost | After a recovery, silent log nodes get the notice too. They only report it. A controller ignores a report that was compared with another time than its own | `secondClusterWaits*`, `nodeThatWasCutOff*` |
+| The earlier recovery's clock was ahead | Every node remembers the latest recovery time that it was sent. A declaration takes a time 1 s after that of another controller, if its own clock is behind it | `earlierSurvivorHalts*` |
+
+On real processes, with one of three nodes declared lost, both clusters served 30 s after the partition before the fix. After it, the second answered 503 within 1 s. It served its own
+write again 6 s after the recovered node stopped. With a clock that was 1 h ahead during the earlier of two recoveries, both survivors had kept running.
+If that clock was corrected, the later one had halted, and a read returned the outdated page. Now the earlier one halts in both cases. Each case ran once.
+
+**Rejected by reading.** Halting the undeclared nodes too would let one mistaken `recover` at an isolated node stop a healthy cluster, whose stores would then join the outdated one.
+The recovery counts in partition epochs do not order two clusters, since an abandoned recovery has the higher one.
+
+**Cost.** Five optional fields in node messages. A healthy cluster refuses requests for as long as a node that was recovered by mistake reaches it.
+
+**What no rule can fix.** Two clusters that cannot reach each other both serve. And if no running node knew of the earlier recovery, only clocks order the two. A clock that was ahead
+during it, by more than the time until the next, and was corrected since, leaves the same state as the opposite order. The wrong cluster then halts. Its data stays.
 
 ## Two earlier attempts, neither merged
 

@@ -12,6 +12,7 @@ import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.ApiKeyList;
@@ -48,6 +49,12 @@ final class ControllerLeader {
     /** How long a status request is refused for want of a partition's first report. */
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
 
+    /** How long gateways refuse requests after the last report of a competing cluster. */
+    private static final long COMPETING_CLUSTER_TIMEOUT_MILLIS = 5000;
+
+    /** Exceeds the usual difference of two clocks, which a lost node subtracts from a recovery's time. */
+    private static final long RECOVERY_ORDER_MARGIN_MILLIS = 1000;
+
     private final LeaderContext context;
     private final List<String> seedAddresses;
     private final ClusterObserver cluster;
@@ -61,6 +68,8 @@ final class ControllerLeader {
     private final OptimizationBudget budget;
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
     private long overloadEndMillis;
+    private String competingLeaderAddress = "";
+    private long competingClusterEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
 
@@ -110,12 +119,23 @@ final class ControllerLeader {
         if (heartbeat.getOverloaded()) {
             overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
         }
+        // A node that was only cut off has compared this controller's notice with an earlier response of the same
+        // controller.
+        if (heartbeat.hasCompetingCluster()
+                && heartbeat.getCompetingCluster().getOwnRecoveryMillis() == context.state.getLastRecoveryMillis()) {
+            competingLeaderAddress = heartbeat.getCompetingCluster().getLeaderAddress();
+            competingClusterEndMillis = context.getNowMillis() + COMPETING_CLUSTER_TIMEOUT_MILLIS;
+        }
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
         ReplicaStatus controllerStatus = context.group.getStatus();
         Membership controllers = controllerStatus.membership();
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
-                .addAllControllerAddresses(controllers.listAddresses());
+                .addAllControllerAddresses(controllers.listAddresses())
+                .setLastRecoveryMillis(context.state.getLastRecoveryMillis());
+        if (context.getNowMillis() < competingClusterEndMillis) {
+            response.setCompetingLeaderAddress(competingLeaderAddress);
+        }
         if (node.getRolesList().contains(Role.LOG)) {
             response.setControllerMembership(GroupMembership.newBuilder()
                             .setTerm(controllerStatus.membershipTerm())
@@ -123,7 +143,6 @@ final class ControllerLeader {
                             .addAllMembers(controllers.listMembers()))
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
                     .putAllSilentNodeEpochs(silentNodeEpochs)
-                    .setLastRecoveryMillis(context.state.getLastRecoveryMillis())
                     .addAllDeclaredLostAddresses(declaredLostAddresses);
         }
         Long sentVersion = sentVersionsByAddress.put(node.getAddress(), context.state.getDirectoryVersion());
@@ -188,8 +207,12 @@ final class ControllerLeader {
                                 + ": start its other members, and run the command again");
             }
         }
-        ControllerCommand.Builder command =
-                ControllerCommand.newBuilder().setRecoveryMillis(context.getWallClockMillis());
+        long recoveryMillis = context.getWallClockMillis();
+        if (request.getKnownRecoveryMillis() > Math.max(recoveryMillis, context.state.getLastRecoveryMillis())) {
+            // Another controller was recovered earlier, with a clock that was ahead of this one.
+            recoveryMillis = request.getKnownRecoveryMillis() + RECOVERY_ORDER_MARGIN_MILLIS;
+        }
+        ControllerCommand.Builder command = ControllerCommand.newBuilder().setRecoveryMillis(recoveryMillis);
         command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
         return context.proposeCommand(command).thenApply(_ -> {
             registry.removeNode(node.getAddress());
@@ -253,6 +276,24 @@ final class ControllerLeader {
                 .forEach(node -> context.sendToNode(node.getAddress(), ControlMethods.NOTIFY_LOST_NODE, notice));
     }
 
+    /** After a recovery, log nodes that nobody has declared lost can have a controller of their own too. */
+    private void notifySilentNodes() {
+        if (!silentNodeEpochs.isEmpty() && (!declaredLostAddresses.isEmpty() || hasForcedPartition())) {
+            LostNodeNotice notice = createLostNodeNotice().toBuilder()
+                    .setRecipientUndeclared(true)
+                    .build();
+            silentNodeEpochs
+                    .keySet()
+                    .forEach(address -> context.sendToNode(address, ControlMethods.NOTIFY_LOST_NODE, notice));
+        }
+    }
+
+    private boolean hasForcedPartition() {
+        return context.state.getPartitions().stream()
+                .anyMatch(partition ->
+                        PartitionEpochs.getRecoveryCount(partition.getLocation().getEpoch()) > 0);
+    }
+
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
         cluster.controllerGroup()
@@ -271,6 +312,7 @@ final class ControllerLeader {
                 .filter(registry::isDeclaredLost)
                 .toList();
         notifyLostNodes();
+        notifySilentNodes();
         if (!registry.isLivenessKnown()) {
             return;
         }

@@ -2,6 +2,8 @@ package com.worthwise.control;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.CompetingCluster;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.routing.ControllerLink;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Halts a log node that follows one controller while another has declared it lost. Two controllers can each have declared the
- * other's nodes lost, and their terms do not order them. So the one with the operator's later recovery continues. Thread-safe.
+ * other's nodes lost, and their terms do not order them. So the one with the operator's later recovery continues. Where a halt
+ * is not safe, it reports the other cluster to its own controller, whose gateways then refuse requests. Thread-safe.
  */
 final class LostNodeGuard implements ControllerLink.Participant {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostNodeGuard.class);
@@ -29,10 +32,11 @@ final class LostNodeGuard implements ControllerLink.Participant {
     private final NodeContext context;
     private @Nullable HeartbeatResponse lastResponse;
     private @Nullable ReceivedNotice pendingNotice;
+    private @Nullable CompetingCluster pendingReport;
     private long nextLogMillis = Long.MIN_VALUE;
 
-    /** @param recoveryMillis the earlier of the sender's last recovery by its clock and by this node's */
-    private record ReceivedNotice(LostNodeNotice notice, long recoveryMillis) {}
+    /** @param localRecoveryMillis the sender's last recovery by this node's clock */
+    private record ReceivedNotice(LostNodeNotice notice, long localRecoveryMillis) {}
 
     LostNodeGuard(NodeContext context) {
         this.context = context;
@@ -52,6 +56,14 @@ final class LostNodeGuard implements ControllerLink.Participant {
     }
 
     @Override
+    public synchronized void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        if (pendingReport != null) {
+            heartbeat.setCompetingCluster(pendingReport);
+            pendingReport = null;
+        }
+    }
+
+    @Override
     public synchronized void handleHeartbeatResponse(HeartbeatResponse response) {
         // A deposed leader can answer after its successor.
         if (lastResponse == null || response.getLastRecoveryMillis() >= lastResponse.getLastRecoveryMillis()) {
@@ -64,7 +76,7 @@ final class LostNodeGuard implements ControllerLink.Participant {
     public synchronized void handleLostNodeNotice(LostNodeNotice notice) {
         long senderOffsetMillis =
                 notice.getSentMillis() - context.environment().getClock().getWallClockMillis();
-        pendingNotice = new ReceivedNotice(notice, notice.getLastRecoveryMillis() - Math.max(0, senderOffsetMillis));
+        pendingNotice = new ReceivedNotice(notice, notice.getLastRecoveryMillis() - senderOffsetMillis);
         checkPendingNotice();
     }
 
@@ -75,7 +87,25 @@ final class LostNodeGuard implements ControllerLink.Participant {
         }
         pendingNotice = null;
         LostNodeNotice notice = received.notice();
-        if (received.recoveryMillis() > lastResponse.getLastRecoveryMillis()
+        long ownRecoveryMillis = lastResponse.getLastRecoveryMillis();
+        boolean laterBySenderClock = notice.getLastRecoveryMillis() > ownRecoveryMillis;
+        boolean laterByLocalClock = received.localRecoveryMillis() > ownRecoveryMillis;
+        // An undeclared node also gets delayed notices of its own controller. Equal times are those of the same
+        // recovery.
+        if (laterBySenderClock
+                || (laterByLocalClock
+                        && !notice.getRecipientUndeclared()
+                        && notice.getLastRecoveryMillis() != ownRecoveryMillis)) {
+            pendingReport = CompetingCluster.newBuilder()
+                    .setLeaderAddress(notice.getLeaderAddress())
+                    .setOwnRecoveryMillis(ownRecoveryMillis)
+                    .build();
+        }
+        if (notice.getRecipientUndeclared()) {
+            return;
+        }
+        if (laterBySenderClock
+                && laterByLocalClock
                 && isEveryQuorumCovered(notice.getDeclaredLostAddressesList())
                 && writeMarker(notice)) {
             haltNode(describeConflict(notice));
@@ -85,7 +115,7 @@ final class LostNodeGuard implements ControllerLink.Participant {
         if (nowMillis >= nextLogMillis
                 && !lastResponse.getControllerAddressesList().contains(notice.getLeaderAddress())) {
             nextLogMillis = nowMillis + LOG_INTERVAL_MILLIS;
-            LOGGER.error("two clusters are serving: {}", describeConflict(notice));
+            LOGGER.error("two clusters are running: {}", describeConflict(notice));
         }
     }
 

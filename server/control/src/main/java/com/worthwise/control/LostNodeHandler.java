@@ -46,7 +46,7 @@ final class LostNodeHandler {
     private final LocalReplicas<ControllerStateMachine> replicas;
     private final Map<String, LossReport> lossReportsByAddress = new TreeMap<>();
 
-    private record Discovery(KnownNodes known, RecoveryDirectory directory) {}
+    private record Discovery(KnownNodes known, RecoveryDirectory directory, long knownRecoveryMillis) {}
 
     /** Outlives a request, because its repeat no longer finds the lost node in the groups that were forced. */
     private static final class LossReport {
@@ -83,6 +83,7 @@ final class LostNodeHandler {
                             DeclareNodeLostRequest.newBuilder()
                                     .setNode(lost)
                                     .setAcceptDataLoss(request.getAcceptDataLoss())
+                                    .setKnownRecoveryMillis(discovery.knownRecoveryMillis())
                                     .build(),
                             response,
                             discovery.directory(),
@@ -227,7 +228,8 @@ final class LostNodeHandler {
                     .toList();
             return new Discovery(
                     known,
-                    new RecoveryDirectory(logAddresses, known.getPartitionMembershipsList(), recoveredDescriptions));
+                    new RecoveryDirectory(logAddresses, known.getPartitionMembershipsList(), recoveredDescriptions),
+                    survey.knownRecoveryMillis().get());
         });
     }
 

@@ -53,6 +53,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final RouteTable routes;
     private final FairPool memoryPool;
     private final ConsoleFiles console = new ConsoleFiles();
+    private final CompetingClusterGuard clusterGuard = new CompetingClusterGuard();
     private volatile boolean stopping;
 
     public GatewayService(NodeContext context, DirectoryCache directory, Embedder embedder, String administratorKey) {
@@ -72,6 +73,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
         context.controllerLink().addParticipant(new OverloadReporter(metrics));
+        context.controllerLink().addParticipant(clusterGuard);
     }
 
     @Override
@@ -182,6 +184,9 @@ public final class GatewayService implements RoleService, HttpHandler {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
             }
             permissions.requireScope(route.scope());
+            if (route.scope() != ApiKey.Scope.ADMIN) {
+                clusterGuard.requireNoCompetingCluster();
+            }
             ApiRequest apiRequest = new ApiRequest(request, route.extractParameters(path), route.acceptedInputs());
             String workspaceId = apiRequest.findParameter("workspace_id");
             if (workspaceId != null) {

@@ -19,6 +19,7 @@ public record NodeContext(
         PartitionRouter router = new PartitionRouter(environment, link.getController());
         link.addParticipant(router);
         PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router);
+        link.addParticipant(peerDiscovery);
         peerDiscovery.registerHandler();
         return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery);
     }

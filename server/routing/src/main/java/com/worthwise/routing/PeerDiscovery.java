@@ -2,6 +2,7 @@ package com.worthwise.routing;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.Role;
@@ -16,13 +17,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 
 /**
  * Finds the running log nodes without a controller, for an operator's recovery. This node's disk can predate the nodes with the
  * best logs, so it also remembers who has called it, and asks every node whom that knows. Thread-safe.
  */
-public final class PeerDiscovery {
+public final class PeerDiscovery implements ControllerLink.Participant {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** Longer than the interval at which a node without a leader sends heartbeats and report requests to each peer. */
@@ -32,13 +34,18 @@ public final class PeerDiscovery {
     private final ControllerLink link;
     private final PartitionRouter router;
     private final Set<String> knownAddresses = new ConcurrentSkipListSet<>();
+    private final AtomicLong knownRecoveryMillis = new AtomicLong();
     private volatile long earliestSearchMillis;
 
     /**
      * @param logAddresses the log nodes that answered
      * @param recoveredPartitionsById the newest location that any node has cached of each partition with a forced recovery
+     * @param knownRecoveryMillis the latest recovery time that any controller has sent to any node
      */
-    public record Result(Set<String> logAddresses, Map<Long, PartitionLocation> recoveredPartitionsById) {}
+    public record Result(
+            Set<String> logAddresses,
+            Map<Long, PartitionLocation> recoveredPartitionsById,
+            AtomicLong knownRecoveryMillis) {}
 
     PeerDiscovery(NodeEnvironment environment, ControllerLink link, PartitionRouter router) {
         this.router = router;
@@ -58,12 +65,18 @@ public final class PeerDiscovery {
                                 .setNode(link.getNode())
                                 .addAllAddresses(listKnownAddresses())
                                 .addAllRecoveredPartitions(router.listRecoveredPartitions())
+                                .setKnownRecoveryMillis(knownRecoveryMillis.get())
                                 .build()));
     }
 
     /** Delays searches until running peers have had time to call. Call it when this node begins to record its callers. */
     public void startListening() {
         earliestSearchMillis = environment.getClock().getMonotonicMillis() + MIN_UPTIME_MILLIS;
+    }
+
+    @Override
+    public void handleHeartbeatResponse(HeartbeatResponse response) {
+        knownRecoveryMillis.accumulateAndGet(response.getLastRecoveryMillis(), Math::max);
     }
 
     public void addAddress(String address) {
@@ -76,7 +89,7 @@ public final class PeerDiscovery {
     public CompletableFuture<Result> surveyNodes() {
         long delayMillis =
                 Math.max(0, earliestSearchMillis - environment.getClock().getMonotonicMillis());
-        Result result = new Result(new ConcurrentSkipListSet<>(), new ConcurrentSkipListMap<>());
+        Result result = new Result(new ConcurrentSkipListSet<>(), new ConcurrentSkipListMap<>(), new AtomicLong());
         return Futures.createDelay(environment.getTimer(), Duration.ofMillis(delayMillis))
                 .thenCompose(_ -> askNodes(listKnownAddresses(), new ConcurrentSkipListSet<>(), result))
                 .thenApply(_ -> result);
@@ -113,6 +126,7 @@ public final class PeerDiscovery {
                                         location,
                                         BinaryOperator.maxBy(Comparator.comparingLong(PartitionLocation::getEpoch)));
                     }
+                    result.knownRecoveryMillis().accumulateAndGet(peers.getKnownRecoveryMillis(), Math::max);
                     return askNodes(peers.getAddressesList(), visitedAddresses, result);
                 });
     }

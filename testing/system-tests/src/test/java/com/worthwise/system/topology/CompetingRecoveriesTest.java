@@ -55,13 +55,79 @@ class CompetingRecoveriesTest {
     }
 
     @Test
-    @ExpectedToFail("Only wall clocks order two recoveries")
     void earlierSurvivorHaltsAlthoughItsClockIsAhead() {
         recoverTwice(1, 1);
 
         startAndWait(List.of(firstName));
 
         assertThat(cluster.findProcess(firstName)).isNull();
+    }
+
+    @Test
+    void earlierSurvivorHaltsAlthoughItsClockWasAheadDuringItsRecovery() {
+        recoverTwice(1, 0);
+
+        startAndWait(List.of(firstName));
+
+        assertThat(cluster.findProcess(firstName)).isNull();
+        split.assertPagesReadable();
+    }
+
+    @Test
+    @ExpectedToFail("Only wall clocks order two recoveries that no running node has both seen")
+    void laterRecoveryContinuesAlthoughNoNodeKnowsTheEarlierOneAndItsClockWasAhead() {
+        recoverTwice(1, 0, List.of("text", "metadata", "vector", "gateway"));
+
+        startAndWait(List.of(firstName));
+
+        assertThat(cluster.findProcess(secondName)).isNotNull();
+    }
+
+    @Test
+    void gatewaysWaitForAnOperatorIfTheClocksContradictEachOther() {
+        recoverTwice(0, -1);
+
+        startAndWait(List.of(firstName));
+
+        assertGatewaysWaitUntilFirstNodeStops();
+    }
+
+    @Test
+    void secondClusterWithUndeclaredNodesContinuesOnceTheRecoveredOneStops() {
+        declareOneOfThreeLost();
+
+        assertGatewaysWaitUntilFirstNodeStops();
+    }
+
+    @Test
+    void secondClusterWaitsAlthoughNoneOfItsRunningNodesIsDeclared() {
+        isolateFirstNode(4);
+        declareLost(firstName, List.of(secondName));
+        cluster.killNode(secondName);
+        cluster.healPartitions();
+        listOtherNodes().forEach(name -> cluster.blockLink(name, firstName));
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        assertGatewaysWaitUntilFirstNodeStops();
+    }
+
+    @Test
+    void nodeThatWasCutOffDuringADeclarationCausesNoRefusal() {
+        startCluster(5);
+        List<String> spareNames = split.listSpareNames();
+        cluster.getSimulation().getNetwork().isolateMachine(SimulatedCluster.getAddress(spareNames.getFirst()));
+        cluster.killNode(spareNames.getLast());
+        declareLost(firstName, List.of(spareNames.getLast()));
+        cluster.healPartitions();
+        // The node gets notices before its next heartbeat response.
+        cluster.listNodes("log").forEach(name -> cluster.blockLink(spareNames.getFirst(), name));
+        cluster.waitFor(Duration.ofSeconds(5));
+        cluster.healPartitions();
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            cluster.waitFor(Duration.ofMillis(500));
+            assertThat(split.tryWritePage("w0")).isTrue();
+        }
     }
 
     @Test
@@ -109,7 +175,6 @@ class CompetingRecoveriesTest {
     }
 
     @Test
-    @ExpectedToFail("The undeclared nodes would join the recovered cluster, and delete the only copies of their writes")
     void secondClusterStopsAlthoughMostOfItsNodesAreUndeclared() {
         declareOneOfThreeLost();
 
@@ -202,6 +267,17 @@ class CompetingRecoveriesTest {
                 .isSubstringOf(split.textsByWorkspace.get("w0"));
     }
 
+    private void assertGatewaysWaitUntilFirstNodeStops() {
+        Reply reply = split.operator.sendRequest("GET", SplitCluster.getPagePath("w0"), null);
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(reply.parseTree().toString()).contains("two clusters are running");
+
+        cluster.killNode(firstName);
+
+        split.assertPagesReadable();
+        split.writePages(1);
+    }
+
     /** Afterwards the recovered node reaches only the declared one. */
     private void declareOneOfThreeLost() {
         isolateFirstNode(4);
@@ -239,6 +315,11 @@ class CompetingRecoveriesTest {
 
     /** Each recovery declares the other's survivor lost. The offsets apply to the clock of the first, which stays stopped. */
     private void recoverTwice(int recoveryOffsetHours, int returnOffsetHours) {
+        recoverTwice(recoveryOffsetHours, returnOffsetHours, List.of());
+    }
+
+    /** The nodes with {@code restartedRoles} restart between the two recoveries. */
+    private void recoverTwice(int recoveryOffsetHours, int returnOffsetHours, List<String> restartedRoles) {
         startCluster(3);
         cluster.killNode(secondName);
         cluster.destroyNode(thirdName);
@@ -247,6 +328,10 @@ class CompetingRecoveriesTest {
         split.writePages(1);
         cluster.killNode(firstName);
         cluster.jumpClock(firstName, Duration.ofHours(returnOffsetHours - recoveryOffsetHours));
+        for (String role : restartedRoles) {
+            cluster.listNodes(role).forEach(cluster::killNode);
+            cluster.listNodes(role).forEach(cluster::startNode);
+        }
         cluster.startNode(secondName);
         declareLost(secondName, List.of(firstName, thirdName));
         split.writePages(1);
