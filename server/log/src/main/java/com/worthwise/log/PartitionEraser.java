@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.state.AppliedState;
 import com.worthwise.log.state.BaseTextEraser;
+import com.worthwise.log.state.ErasureStep;
+import com.worthwise.log.state.OrphanEraser;
+import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
@@ -21,7 +24,9 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,9 +129,9 @@ final class PartitionEraser implements ErasureTarget {
     }
 
     private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition) {
-        CompletableFuture<Boolean> baseTexts = new CompletableFuture<>();
-        eraseBaseTexts(partition.getEpoch() == 0 ? null : ByteString.EMPTY, baseTexts);
-        return baseTexts
+        ByteString startKey = partition.getEpoch() == 0 ? null : ByteString.EMPTY;
+        return eraseBaseTexts(startKey)
+                .thenCompose(_ -> eraseOrphans(startKey))
                 .thenCompose(_ -> database.eraseObsoleteData())
                 .thenRun(() -> rangeInFiles = partition.getRange())
                 .whenComplete((_, failure) -> {
@@ -136,19 +141,35 @@ final class PartitionEraser implements ErasureTarget {
                 });
     }
 
-    private void eraseBaseTexts(@Nullable ByteString startKey, CompletableFuture<Boolean> result) {
+    private CompletableFuture<Boolean> eraseBaseTexts(@Nullable ByteString startKey) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        runSteps(startKey, BaseTextEraser::prepareStep, new BaseTextEraser(database)::commitStep, result);
+        return result;
+    }
+
+    private CompletableFuture<Boolean> eraseOrphans(@Nullable ByteString startKey) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        runSteps(startKey, OrphanEraser::prepareStep, step -> OrphanEraser.commitStep(database, step), result);
+        return result;
+    }
+
+    private <S extends ErasureStep> void runSteps(
+            @Nullable ByteString startKey,
+            BiFunction<PartitionReader, ByteString, S> prepareStep,
+            Consumer<S> commitStep,
+            CompletableFuture<Boolean> result) {
         if (startKey == null) {
             result.complete(true);
             return;
         }
         Futures.handleOnLoop(
                 CompletableFuture.supplyAsync(
-                        () -> state.readSnapshot(_ -> {}, reader -> BaseTextEraser.prepareStep(reader, startKey)),
+                        () -> state.readSnapshot(_ -> {}, reader -> prepareStep.apply(reader, startKey)),
                         environment.getBackgroundExecutor()),
                 group.getEventLoop(),
                 step -> {
-                    new BaseTextEraser(database).commitStep(step);
-                    eraseBaseTexts(step.nextKey(), result);
+                    commitStep.accept(step);
+                    runSteps(step.nextKey(), prepareStep, commitStep, result);
                 },
                 result::completeExceptionally);
     }

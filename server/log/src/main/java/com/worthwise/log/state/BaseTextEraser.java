@@ -25,7 +25,7 @@ public final class BaseTextEraser {
     public record Step(
             List<Replacement> replacements,
             List<ByteString> tombstoneKeys,
-            @Nullable ByteString nextKey) {}
+            @Nullable ByteString nextKey) implements ErasureStep {}
 
     /** A base text without its unused text. */
     public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}

@@ -167,8 +167,10 @@ final class WriteTransaction {
     }
 
     private Document loadDocument(ByteString key, Workspace workspace, RowHint hint) {
-        // The leader can have purged a row of a deleted workspace whose text and index entry this replica still has.
-        boolean mayBePurged = hint.getDocument().isEmpty() && workspace.row.getDeletedVersion() != 0;
+        // Replicas purge the rows of a deleted workspace at different times, and a state copy does not update them.
+        long deletedVersion = workspace.row.getDeletedVersion();
+        boolean mayBePurged = deletedVersion != 0
+                && LogTables.decodeWholeDocument(hint.getDocument()).getVersion() <= deletedVersion;
         ByteString value = hint.hasDocument() && !mayBePurged && versionMap.isUnchangedSince(key, hintVersion)
                 ? hint.getDocument()
                 : readRow(key);
