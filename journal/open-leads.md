@@ -14,7 +14,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- After the recovery from a replay conflict, one page that was replayed before the conflict became `document_damaged`, once. The stores' reset may erase its only text.
+- If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bug-store-reset-erases-only-text.md).
 - If a restarting embedder answers 404, a [trial](bug-refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
 - `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32

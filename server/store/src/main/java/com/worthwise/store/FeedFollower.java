@@ -52,6 +52,7 @@ final class FeedFollower implements FeedFetch.Listener {
     private final int batchBytes;
 
     private volatile @Nullable FeedFetch runningFetch;
+    private boolean closed;
     private boolean idle;
     private boolean behindSource = true;
     private int failureCount;
@@ -134,7 +135,9 @@ final class FeedFollower implements FeedFetch.Listener {
         }
     }
 
+    /** No batch is applied afterwards, not even one whose descriptor has caused this call. */
     void close() {
+        closed = true;
         FeedFetch fetch = runningFetch;
         if (fetch != null) {
             fetch.close();
@@ -172,7 +175,7 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /** Fetches the batch that follows {@code checkpoint}, which the replica has or is about to reach. */
     private void fetchChanges(ReplicaCheckpoint checkpoint) {
-        if (tracker.isRetired()) {
+        if (closed || tracker.isRetired()) {
             return;
         }
         PartitionRoute route = tracker.getRoute();
@@ -228,7 +231,7 @@ final class FeedFollower implements FeedFetch.Listener {
         if (response.hasPartition()) {
             tracker.learnDescriptor(response.getPartition());
         }
-        if (tracker.isRetired()) {
+        if (closed || tracker.isRetired()) {
             return;
         }
         if (lookAheadVersion >= 0 || lacksSpaceFor(response)) {

@@ -8,24 +8,23 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.protocol.message.StoreReplicaStatus;
-import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Confirms that the rows of a closed replica can be replaced, before its database is deleted. */
+/** Confirms that the rows of a replica that has stopped serving can be replaced, before its database is deleted. */
 final class RebuildSources {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
     private static final int SCAN_BYTES = 448 << 10;
 
-    private final NodeContext node;
+    private final StoreContext context;
     private final EventLoop loop;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
-    private RebuildSources(NodeContext node, EventLoop loop) {
-        this.node = node;
+    private RebuildSources(StoreContext context, EventLoop loop) {
+        this.context = context;
         this.loop = loop;
     }
 
@@ -34,12 +33,12 @@ final class RebuildSources {
      * log does: the log repairs a damaged document from a text replica, so the last one can hold the only intact copy.
      */
     static CompletableFuture<Boolean> confirmSource(
-            NodeContext node, ReplicaManifest manifest, EventLoop loop, boolean logAllowed) {
-        RebuildSources sources = new RebuildSources(node, loop);
+            StoreContext context, ReplicaManifest manifest, EventLoop loop, boolean logAllowed) {
+        RebuildSources sources = new RebuildSources(context, loop);
         Futures.handleOnLoop(
                 Futures.collectResults(RowCopier.listSources(manifest).stream()
-                        .map(peer ->
-                                OutageRecovery.requestStatus(node.environment().getTransport(), peer))
+                        .map(peer -> OutageRecovery.requestStatus(
+                                context.environment().getTransport(), peer))
                         .toList()),
                 loop,
                 statuses -> {
@@ -56,7 +55,7 @@ final class RebuildSources {
     }
 
     private void scanLog(KeyRange range) {
-        CompletableFuture<ScanDocumentsResponse> scan = node.router()
+        CompletableFuture<ScanDocumentsResponse> scan = context.router()
                 .callWithRoute(
                         range.getStartKey(),
                         route -> route.getClient()

@@ -317,7 +317,10 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         // The replica stays closed meanwhile, so two replicas cannot each rely on the other.
         Futures.handleOnLoop(
                 RebuildSources.confirmSource(
-                        node, manifest, loop, recovery == RepeatedFailures.Recovery.REBUILD_FROM_PEER_OR_LOG),
+                        getContext(manifest),
+                        manifest,
+                        loop,
+                        recovery == RepeatedFailures.Recovery.REBUILD_FROM_PEER_OR_LOG),
                 loop,
                 confirmed -> reopenReplica(manifest, failure, confirmed),
                 scanFailure -> {

@@ -9,17 +9,20 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.message.ReplicaManifest;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +49,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private static final long TICK_INTERVAL_MILLIS = 250;
     private static final long IDLE_TICK_INTERVAL_MILLIS = 1000;
     private static final long MAX_CUT_OVER_LAG_MILLIS = 1000;
+    private static final long SOURCE_RETRY_TIMEOUT_MILLIS = 30_000;
 
     private final StoreContext context;
     private final long replicaId;
@@ -64,6 +68,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     private volatile State state;
     private volatile boolean caughtUp;
+    /** True while the rows reflect discarded writes, and stay open only for the log's repairs. */
+    private volatile boolean awaitingReset;
     /** The applied version after the last batch: the replica's own, or that of the batch's source if the replica was opened incomplete. */
     private volatile long sourceVersion = -1;
 
@@ -283,7 +289,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean hasCaughtUp() {
-        return caughtUp && !hasAbandonedRecovery();
+        return caughtUp && !awaitingReset && !hasAbandonedRecovery();
     }
 
     @Override
@@ -383,7 +389,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     private void handlePartitionChange() {
-        tracker.requireNoLostVersion(database.getCheckpoint());
+        checkLostVersions();
         if (!database.getCheckpoint().getCopyFinished() && copier == null && tracker.getStartVersion() >= 0) {
             copier = new ReplicaCopy(context, loop, tracker, database);
             copier.start(this::openStore, copiedFiles -> {
@@ -393,6 +399,45 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         }
         updateState(true);
         waitingReads.resumeReads();
+    }
+
+    /** Resets a replica with discarded writes. A text replica first lets the log repair its texts, because it can have their only copies. */
+    private void checkLostVersions() {
+        try {
+            tracker.requireNoLostVersion(database.getCheckpoint());
+        } catch (DiskException failure) {
+            FeedFollower follower = feed;
+            if (follower == null || context.factory().getRole() != Role.TEXT) {
+                throw failure;
+            }
+            if (!awaitingReset) {
+                awaitingReset = true;
+                follower.close();
+                LOGGER.info(
+                        "a text replica is reset once a peer or the log has its documents: replicaId={}", replicaId);
+                resetAfterConfirmingSource(failure, context.getNowMillis() + SOURCE_RETRY_TIMEOUT_MILLIS);
+            }
+        }
+    }
+
+    private void resetAfterConfirmingSource(DiskException failure, long retryDeadlineMillis) {
+        Futures.handleOnLoop(
+                RebuildSources.confirmSource(context, tracker.getManifest(), loop, true),
+                loop,
+                _ -> loop.reportFailure(failure),
+                scanFailure -> {
+                    LOGGER.warn(
+                            "the log cannot supply all documents of replicaId={}: {}",
+                            replicaId,
+                            scanFailure.getMessage());
+                    if (context.getNowMillis() < retryDeadlineMillis) {
+                        loop.schedule(
+                                RetryPolicy.BACKGROUND.maxDelay(),
+                                () -> resetAfterConfirmingSource(failure, retryDeadlineMillis));
+                    } else {
+                        loop.reportFailure(failure);
+                    }
+                });
     }
 
     /** Replaces the scheduled tick. The ticks of all replicas coincide, so they share wake-ups and reports. */
@@ -474,7 +519,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
         }
         readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
-        if (!readyToServe || recovery.leavesReadsToPeer() || tracker.hasAbandonedRecovery()) {
+        if (!readyToServe || awaitingReset || recovery.leavesReadsToPeer() || tracker.hasAbandonedRecovery()) {
             return State.CATCHING_UP;
         }
         if (!isTransitionTarget()) {

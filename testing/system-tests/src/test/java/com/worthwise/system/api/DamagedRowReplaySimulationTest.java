@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,34 @@ class DamagedRowReplaySimulationTest {
             startLogNodes();
         }
         assertRecoveredOutcomes(earlierVersion);
+    }
+
+    @Test
+    void textThatOnlyTheStoresHaveSurvivesTheirResetAfterARecovery() {
+        String text = String.join(
+                " ", new Random(1).longs(800).mapToObj(Long::toHexString).toList());
+        workspace
+                .putDocument("edited", Map.of("text", text, "title", FLUSHED_TITLE))
+                .requireSuccess();
+        putAndFlushPage(MANY_READERS);
+        // The replay of this entry finds the damage. The hint of the edit then restores its row, but not its base text.
+        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
+        workspace.putText("edited", text + "edit");
+        patchWithSourceVersion();
+        crashWithDamagedPage();
+        otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
+
+        // The state copies of the other members could fetch the text just before the reset.
+        List<String> otherNodes = logNodes.subList(1, logNodes.size());
+        otherNodes.forEach(cluster::killNode);
+        forceRecovery();
+        cluster.waitFor(Duration.ofSeconds(5));
+        otherNodes.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(workspace.getDocument("edited").requireSuccess().path("text").asText())
+                .isEqualTo(text + "edit");
+        workspace.verifyStores();
     }
 
     @Test
