@@ -69,7 +69,7 @@ final class PartitionWriteQueue {
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
     private final BulkQueue bulkWrites = new BulkQueue();
 
-    /** The highest version that the partition has returned. */
+    /** The highest version that the partition is known to have assigned. */
     private final AtomicLong committedVersion = new AtomicLong();
 
     private volatile long lastResponseMillis = Long.MIN_VALUE;
@@ -267,7 +267,8 @@ final class PartitionWriteQueue {
             context.router().learnDescriptor(response.getPartition());
         }
         for (WriteResult result : response.getResultsList()) {
-            committedVersion.accumulateAndGet(result.getVersion(), Math::max);
+            long version = result.hasPartitionVersion() ? result.getPartitionVersion() : result.getVersion();
+            committedVersion.accumulateAndGet(version, Math::max);
         }
         List<PendingWrite> deferred = new ArrayList<>();
         int resultIndex = 0;

@@ -196,7 +196,7 @@ final class WriteTransaction {
         if (Changes.isDeleted(row)) {
             if (operation.getIfVersion() != WorkspaceDeletions.getPublicVersion(row)
                     && operation.getIfVersion() != WorkspaceDeletions.getAcknowledgedVersion(row)) {
-                return createResult(Outcome.WORKSPACE_DELETED, WorkspaceDeletions.getPublicVersion(row));
+                return createDeletionResult(Outcome.WORKSPACE_DELETED, WorkspaceDeletions.getPublicVersion(row), row);
             }
         } else if (row.getLatestVersion() == 0) {
             if (operation.hasIfVersion()) {
@@ -230,11 +230,12 @@ final class WriteTransaction {
         if (!deleted || WorkspaceDeletions.replacesDeletion(row, operation.getDeleteWorkspace())) {
             applyDeletion(operation.getDeleteWorkspace(), workspace);
         }
-        return createResult(
+        return createDeletionResult(
                 Outcome.APPLIED,
                 operation.getDeleteWorkspace().getExportedVersion() == 0
                         ? WorkspaceDeletions.getAcknowledgedVersion(workspace.row)
-                        : WorkspaceDeletions.getPublicVersion(workspace.row));
+                        : WorkspaceDeletions.getPublicVersion(workspace.row),
+                workspace.row);
     }
 
     /** Applies the deletion, and the reopening after it, that {@code hinted} shows and that a lost entry had. */
@@ -277,12 +278,12 @@ final class WriteTransaction {
         WorkspaceRow workspace = document.workspace.row;
         long publicDeletedVersion = WorkspaceDeletions.getPublicVersion(workspace);
         if (Changes.isDeleted(workspace)) {
-            return createResult(Outcome.WORKSPACE_DELETED, publicDeletedVersion);
+            return createDeletionResult(Outcome.WORKSPACE_DELETED, publicDeletedVersion, workspace);
         }
         long deletedVersion = workspace.getDeletedVersion();
         if ((operation.hasIfDeletedVersion() && publicDeletedVersion != operation.getIfDeletedVersion())
                 || (operation.hasMaxDeletedVersion() && deletedVersion > operation.getMaxDeletedVersion())) {
-            return createResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion);
+            return createDeletionResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion, workspace);
         }
         DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
         if (tracksLostSources && LostSources.refusesOperation(previous, operation)) {
@@ -518,6 +519,15 @@ final class WriteTransaction {
 
     private static WriteResult createResult(Outcome outcome, long version) {
         return WriteResult.newBuilder().setOutcome(outcome).setVersion(version).build();
+    }
+
+    private static WriteResult createDeletionResult(Outcome outcome, long version, WorkspaceRow workspace) {
+        WriteResult result = createResult(outcome, version);
+        return version == workspace.getDeletedVersion()
+                ? result
+                : result.toBuilder()
+                        .setPartitionVersion(workspace.getDeletedVersion())
+                        .build();
     }
 
     /** A workspace's row as it is stored and as the operations so far have left it. */

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
@@ -77,7 +78,41 @@ class WriteSimulationTest {
     }
 
     @Test
+    void resendDoesNotApplyAgainAfterARestoredDeletion() {
+        // Each of these responses but the reopening's has the exported version.
+        String path = workspace.getPath();
+        api.client
+                .sendRequest("DELETE", path + "?deleted_version=1000&deleted_time_ms=1")
+                .requireSuccess();
+        api.client.sendRequest("PUT", path).requireStatus(410);
+        api.client.sendRequest("DELETE", path + "/documents/page").requireStatus(410);
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"1000\"").requireSuccess();
+        api.client
+                .sendRequest("DELETE", path + "/documents/page?if_deleted_version=0")
+                .requireStatus(412);
+
+        assertResendIsRefusedAfterAReopening();
+    }
+
+    @Test
+    void gatewayThatMissedARestoredReopeningWritesToTheWorkspace() {
+        workspace.putText("page", "first");
+        String path = workspace.getPath();
+        api.client
+                .sendRequest("DELETE", path + "?deleted_version=1&deleted_time_ms=1")
+                .requireSuccess();
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"1\"").requireSuccess();
+        restartGateway();
+
+        workspace.putDocument("page", "{'text': 'second', 'source_version': 1}").requireSuccess();
+    }
+
+    @Test
     void resendDoesNotApplyAgainInAReopenedWorkspace() {
+        assertResendIsRefusedAfterAReopening();
+    }
+
+    private void assertResendIsRefusedAfterAReopening() {
         workspace.putText("page", "first");
         loseFirstWriteResponse();
         CompletableFuture<Reply> put = startPut("page", "{'text': 'second', 'source_version': 1}");
@@ -93,11 +128,29 @@ class WriteSimulationTest {
     void gatewayThatMissedAReopeningWritesToTheWorkspace() {
         workspace.putText("page", "first");
         reopenWorkspace();
-        api.cluster.killNode(SimulatedApi.GATEWAY);
-        api.cluster.startNode(SimulatedApi.GATEWAY);
-        api.simulation.runUntil("the gateway is ready", Duration.ofSeconds(5), api.getGateway()::isReady);
+        restartGateway();
 
         workspace.putDocument("page", "{'text': 'second', 'source_version': 1}").requireSuccess();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "If-Match accepts the partition's version of a deletion, which an earlier deleted_version can equal")
+    void lateReopeningKeepsALaterDeletionOfARestoredWorkspace() {
+        String path = workspace.getPath();
+        api.client
+                .sendRequest("DELETE", path + "?deleted_version=20&deleted_time_ms=1")
+                .requireSuccess();
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"20\"").requireSuccess();
+        // These deletions get deleted_version 21 and 22, and the next one follows the partition's version 20.
+        reopenWorkspace();
+        reopenWorkspace();
+        for (long version = 0; version < 20; ) {
+            version = workspace.putText("page", "text " + version);
+        }
+        api.client.sendRequest("DELETE", path).requireSuccess();
+
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"21\"").requireStatus(410);
     }
 
     @Test
@@ -297,6 +350,12 @@ class WriteSimulationTest {
                 .sendRequest("PUT", path, "", "If-Match", "\"" + deletedVersion + "\"")
                 .requireSuccess();
         return deletedVersion;
+    }
+
+    private void restartGateway() {
+        api.cluster.killNode(SimulatedApi.GATEWAY);
+        api.cluster.startNode(SimulatedApi.GATEWAY);
+        api.simulation.runUntil("the gateway is ready", Duration.ofSeconds(5), api.getGateway()::isReady);
     }
 
     private void loseFirstWriteResponse() {
