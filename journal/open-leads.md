@@ -31,7 +31,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - `import` probes a stored text with a put, which a low disk may refuse.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes. A late reopening's `If-Match` may also name a deletion after a restore.
-- The console may show a healthy embedder that answers 500 with a long `Retry-After`.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 - A search with `min_version` may hold its reserved memory while it waits.
 - A paused upload may be the one request that exceeds its share of memory, so that [another tenant's largest requests](bug-paused-uploads-refuse-large-requests.md) get 429.

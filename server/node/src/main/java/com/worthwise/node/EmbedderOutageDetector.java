@@ -16,11 +16,13 @@ final class EmbedderOutageDetector {
 
     private final Collection<Counter> inputs;
     private final Collection<Counter> failures;
+    private final Collection<Counter> inputFailures;
     private final Collection<Gauge> retryDelays;
     private final long callTimeoutMillis;
 
     private double inputCount;
     private double failureCount;
+    private double inputFailureCount;
     private double failureCountAtSuccess;
     private long healthyMillis;
     private long failureMillis;
@@ -31,6 +33,9 @@ final class EmbedderOutageDetector {
                 .counters();
         failures = registry.find("worthwise.embedder.failures")
                 .tags("pool", "documents", "kind", "retryable")
+                .counters();
+        inputFailures = registry.find("worthwise.embedder.failures")
+                .tags("pool", "documents", "kind", "input")
                 .counters();
         retryDelays = registry.find("worthwise.embedder.retry.delay")
                 .tag("pool", "documents")
@@ -46,7 +51,9 @@ final class EmbedderOutageDetector {
     boolean detectOutage(long nowMillis) {
         double previousInputCount = inputCount;
         double previousFailureCount = failureCount;
+        double previousInputFailureCount = inputFailureCount;
         failureCount = sumCounters(failures);
+        inputFailureCount = sumCounters(inputFailures);
         inputCount = sumCounters(inputs);
         long retryDelayMillis =
                 Math.round(1e3 * retryDelays.stream().mapToDouble(Gauge::value).sum());
@@ -56,7 +63,8 @@ final class EmbedderOutageDetector {
             failureCountAtSuccess = failureCount;
             healthyMillis = nowMillis;
         }
-        if (failureCount > previousFailureCount) {
+        // Statuses 424 and 500 count as input failures, also with a Retry-After.
+        if (failureCount > previousFailureCount || (throttled && inputFailureCount > previousInputFailureCount)) {
             failureMillis = nowMillis;
         }
         // Without a further failure in this time, the node is taken to have no chunk left to embed.

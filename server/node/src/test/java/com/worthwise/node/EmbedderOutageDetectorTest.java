@@ -46,6 +46,17 @@ class EmbedderOutageDetectorTest {
     }
 
     @Test
+    void reportsALongRetryAfterWithStatus500() {
+        callEmbedder(healthyHandler);
+        assertThat(sampleOutage(200)).containsOnly(false);
+        callEmbedder(_ ->
+                CompletableFuture.completedFuture(new HttpResponse(500, Map.of("retry-after", "120"), new byte[0])));
+        assertThat(sampleOutage(9)).containsOnly(false);
+        assertThat(sampleOutage(111)).containsOnly(true);
+        assertThat(sampleOutage(40)).endsWith(false);
+    }
+
+    @Test
     void endsTheReportIfNoRetryFollows() {
         callEmbedder(createThrottlingHandler(120));
         assertThat(sampleOutage(160)).contains(true).endsWith(false);
