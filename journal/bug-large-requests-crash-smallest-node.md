@@ -45,6 +45,22 @@ One run each at 512 MiB, on a busy machine. Titles of control characters made a 
 
 **Cost.** A node below 768 MiB cannot keep many cores busy. We did not measure its throughput.
 
-**Still open.** In that last dump, eight copies of principal lists took 77 MiB: in the gateway, in the requests to the stores, and in the terms and ranges of the
+**Copies of principals.** In that last dump, eight copies of principal lists took 77 MiB: in the gateway, in the requests to the stores, and in the terms and ranges of the
 keyword filter. Each role admits one request above its budget, and nothing bounds their sum. A bound would refuse valid requests for good on a small node,
-so the copies must go instead. `MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` is expected to fail.
+so the copies must go instead.
+
+| Copy | Fix | Test |
+|---|---|---|
+| The payload of each store's request, which its keys shared. As the tenant of a `FairPool`, one such key even outlived its request | Those keys are copied | `StoreMethodsTest` |
+| The start and the end of each principal's range, in the vector and the keyword index | Ranges are encoded when they are read, unless they hold numbers | `AccessTermsTest.clausesDoNotCopy*` |
+
+At 512 MiB, on an overloaded machine:
+
+| Load | Before | After |
+|---|---|---|
+| The mix of 28 clients with hybrid searches | A node exited after 47 s | No exit in two runs of 200 s, in which 4 and 15 searches with principals succeeded |
+| 8 clients with such searches, and 5 with puts and reads of 4 MiB | A node exited after 92 and 30 s | No exit in four runs of 120 s, with 40 to 92 such searches. Most heap after a full collection: 200, 167, 179 and 166 MiB |
+
+**Cost,** not measured. A store copies a request's keys and query vector, and a vector index encodes principals under its read lock.
+
+**Still open.** The sum has no bound, and 200 of 208 MiB leave no margin. `MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` is expected to fail.

@@ -31,24 +31,27 @@ public final class StoreMethods {
     public static final int MAX_REJECTED_DOCUMENT_COUNT = 100;
 
     /** Metadata store. */
-    public static final RpcMethod<GetMetadataRequest, GetMetadataResponse> GET_METADATA =
-            new RpcMethod<>(601, "get_metadata", GetMetadataRequest.parser(), GetMetadataResponse.parser());
+    public static final RpcMethod<GetMetadataRequest, GetMetadataResponse> GET_METADATA = new RpcMethod<>(
+            601, "get_metadata", new CopyingParser<>(GetMetadataRequest.parser()), GetMetadataResponse.parser());
 
     /** Text store. */
     public static final RpcMethod<GetChunkTextsRequest, GetChunkTextsResponse> GET_CHUNK_TEXTS =
             new RpcMethod<>(602, "get_chunk_texts", GetChunkTextsRequest.parser(), GetChunkTextsResponse.parser());
 
     /** Text store. */
-    public static final RpcMethod<SearchKeywordsRequest, SearchKeywordsResponse> SEARCH_KEYWORDS =
-            new RpcMethod<>(640, "search_keywords", SearchKeywordsRequest.parser(), SearchKeywordsResponse.parser());
+    public static final RpcMethod<SearchKeywordsRequest, SearchKeywordsResponse> SEARCH_KEYWORDS = new RpcMethod<>(
+            640,
+            "search_keywords",
+            new CopyingParser<>(SearchKeywordsRequest.parser()),
+            SearchKeywordsResponse.parser());
 
     /** Text store, in any state. The log asks for a document that none of its replicas can read. */
     public static final RpcMethod<GetStoredDocumentRequest, Change> GET_STORED_DOCUMENT =
             new RpcMethod<>(670, "get_stored_document", GetStoredDocumentRequest.parser(), Change.parser());
 
     /** Vector store. */
-    public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS =
-            new RpcMethod<>(603, "search_vectors", SearchVectorsRequest.parser(), SearchVectorsResponse.parser());
+    public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS = new RpcMethod<>(
+            603, "search_vectors", new CopyingParser<>(SearchVectorsRequest.parser()), SearchVectorsResponse.parser());
 
     /** Any store. */
     public static final RpcMethod<VerifyReplicaRequest, VerifyReplicaResponse> VERIFY_REPLICA =

@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.DocumentFilter;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -48,18 +49,33 @@ public final class AccessTerms {
     public static List<List<TermRange>> listClauses(DocumentFilter filter) {
         List<List<TermRange>> clauses = new ArrayList<>();
         filter.getConditionsList().forEach(condition -> clauses.add(listRanges(condition)));
-        clauses.add(filter.getPrincipalsList().stream()
-                .map(principal -> TermRange.ofTerm(encodeReader(principal)))
-                .toList());
+        clauses.add(createRangeView(filter.getPrincipalsList(), AccessTerms::encodeReader));
         return clauses;
+    }
+
+    /** Encodes each of {@code values} when it is read, because all ranges together take twice the memory of the filter. */
+    private static <T> List<TermRange> createRangeView(List<T> values, Function<T, byte[]> encodeTerm) {
+        return new AbstractList<>() {
+            @Override
+            public TermRange get(int index) {
+                return TermRange.ofTerm(encodeTerm.apply(values.get(index)));
+            }
+
+            @Override
+            public int size() {
+                return values.size();
+            }
+        };
     }
 
     private static List<TermRange> listRanges(AttributeCondition condition) {
         String name = condition.getName();
         if (!condition.hasGt() && !condition.hasGte() && !condition.hasLt() && !condition.hasLte()) {
-            return condition.getAnyOfList().stream()
-                    .map(value -> TermRange.ofTerm(encodeAttribute(name, value)))
-                    .toList();
+            List<TermRange> ranges = createRangeView(condition.getAnyOfList(), value -> encodeAttribute(name, value));
+            // Numbers are slow to encode, and a vector index reads the ranges under its lock.
+            return condition.getAnyOfList().stream().anyMatch(AttributeValue::hasNumberValue)
+                    ? List.copyOf(ranges)
+                    : ranges;
         }
         TermRange range = new TermRange(new byte[0], new byte[] {NAME_END, NAME_END});
         range = condition.hasGt() ? applyLowerBound(range, name, condition.getGt(), TermRange::end) : range;

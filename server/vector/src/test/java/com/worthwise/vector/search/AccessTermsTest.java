@@ -2,14 +2,18 @@ package com.worthwise.vector.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
+import com.worthwise.index.TermRange;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.message.DocumentAccess;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,31 @@ class AccessTermsTest {
             List.of("", "*", "1", "a", "a\0", "ab", "é", "\uFFFD", "😀", "z".repeat(9000));
 
     private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void clausesDoNotCopyTheValuesOfALargeFilter() {
+        String value = "x".repeat(1000);
+        DocumentFilter filter = DocumentFilter.newBuilder()
+                .addConditions(AttributeCondition.newBuilder()
+                        .setName("a")
+                        .addAllAnyOf(Collections.nCopies(
+                                8000,
+                                AttributeValue.newBuilder()
+                                        .setStringValue(value)
+                                        .build())))
+                .addAllPrincipals(Collections.nCopies(10_000, value))
+                .build();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        // This call loads the classes.
+        AccessTerms.listClauses(filter);
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(clauses).map(List::size).containsExactly(8000, 10_000);
+        assertThat(allocatedBytes).isLessThan(1 << 20);
+    }
 
     @Test
     void postingsAgreeWithTheMatcherUnderChurn() {
