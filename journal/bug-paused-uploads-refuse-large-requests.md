@@ -11,6 +11,6 @@ small tenants with at most half of what the others had left, so those are still 
 
 **Cost.** Requests can hold a further 30% of `gateway.max_in_flight_bytes`, which is 7.5% of the heap.
 
-**Still open,** by reading. Only one request at a time may exceed its share, and that can be the paused one. Workspaces that share a key keep the former rule.
+**Still open.** Only one request at a time may exceed its share, and [that can be the paused one](bug-waiting-request-exceeds-share.md). Workspaces that share a key keep the former rule.
 
 **Test.** `SlowTenantSimulationTest.pausedPutsLeaveMemoryForTheLargestRequestOfAnotherKey`.

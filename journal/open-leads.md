@@ -29,11 +29,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- `import` probes a stored text with a put, which a low disk may refuse.
-- Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes. A late reopening's `If-Match` may also name a deletion after a restore.
+- Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
-- A search with `min_version` may hold its reserved memory while it waits.
-- A paused upload may be the one request that exceeds its share of memory, so that [another tenant's largest requests](bug-paused-uploads-refuse-large-requests.md) get 429.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.
 

@@ -22,3 +22,6 @@ malformed JSON), none was misread. Texts are kept byte for byte, and each reject
 
 **`export` gives up after one retry timeout of 429s.** It does, as [the manual](../docs/cli.md) says of `--retry-timeout`, which raises that time. Behind a proxy that
 refused every listing, it printed the 429 and exited with 1, so it does not pass for a complete backup.
+
+**A low disk refuses the put with which `import` probes a stored text.** The import then waits, as [the manual](../docs/cli.md#import-and-export) says of every 429. On a real node below
+`log.min_free_disk_bytes`, a stale tombstone with `readers` waited for 40 s, as an ordinary line did. With that limit lowered, its readers were applied and its 409 was reported.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -97,6 +98,16 @@ class SlowTenantSimulationTest {
         assertThat(tryHoldBytes(SimulatedCluster.API_KEY, "POST", "/v1/batch", 32 << 20))
                 .isTrue();
         api.workspace.putText("page", "apple");
+    }
+
+    @Test
+    @ExpectedToFail("Only one request at a time may exceed its share, and nothing evicts one that waits")
+    void waitingRequestAboveItsShareLeavesMemoryForAPutOfAnotherKey() {
+        // A search with the largest filter and principals is charged more than the memory of the smallest gateway.
+        tryHoldBytes(slowKey, "POST", "/v1/workspaces/slow/search", 128 << 20);
+
+        assertThat(tryHoldBytes(SimulatedCluster.API_KEY, "PUT", "/v1/workspaces/other/documents/page", 4 << 20))
+                .isTrue();
     }
 
     private void assertOthersAreServed() {
