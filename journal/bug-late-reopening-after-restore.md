@@ -10,6 +10,6 @@ A repeat of the first reopening, with `If-Match: "39"`, then got 200. The worksp
 | Rejected by reading | Why |
 |---|---|
 | Accept only `deleted_version` | The `version` that `DELETE W` returns would no longer reopen the workspace, as the API promises |
-| Skip every earlier `deleted_version` | The row has only the latest, and advancing past that one has the costs that the earlier fix lists |
+| Skip every earlier `deleted_version` | The row has only the latest. Storing their range would work, but changes the row and the versions that a replay assigns |
 
 **Test.** `WriteSimulationTest.lateReopeningKeeps*` is expected to fail.
