@@ -1,4 +1,4 @@
-# A put that is replayed on a lost row loses its inherited readers (open)
+# A put that is replayed on a lost row loses its inherited readers (partly open)
 
 **Found by** an independent tester of the log (a model).
 
@@ -7,7 +7,17 @@
 
 **Cause.** `ReplayCheck` counts an unconditional delete as a replacement of the lost row. The tombstone keeps the readers, though, and the put inherits them.
 
-**Not fixed.** No fix was tried. The row is too large for a hint, so the log has no other copy of the readers. A replay conflict would stop the whole partition, and
-its recovery would leave the readers empty too. A fix could take them from a store's row of the new put. No user gains access.
+**Fix.** A put that inherits the readers of a tombstone carries that row as a hint, within another 1 MiB for each request. `ReplayCheck` restores the tombstone from it.
 
-**Test.** `DamagedRowReplaySimulationTest.putAfterADeleteOfALostRowKeepsTheReaders` is expected to fail.
+| Rejected, by reading | Why |
+|---|---|
+| A replay conflict | It stops the whole partition, and its recovery leaves the readers empty too |
+| Take the readers from a store's row of the new put | They can be from a later write. If a forced recovery drops that one, an older text gets its readers |
+
+**Test.** `DamagedRowReplaySimulationTest.putAfterADeleteOfALostRowKeepsTheReaders` failed before. On real processes, the tester's script found 2 of 200 pages without readers
+before the fix, and none after it.
+
+**Open.** There is no such hint if the leader reads the row before the delete has applied, or beyond the allowance: `putInOneBatchWithTheDeleteOfALostRowKeepsTheReaders`
+is expected to fail. No user gains access.
+
+**Cost,** not measured. The entry of such a put is about as large as if it had listed the readers.

@@ -21,6 +21,9 @@ public final class WritePreparer {
     private static final int HINT_BYTES_PER_REQUEST = 16 << 10;
     private static final int HINT_BYTES_PER_OPERATION = 1 << 10;
 
+    /** An additional allowance. No store has a copy of a tombstone, so only a hint lets a replay inherit the readers of a damaged one. */
+    private static final int TOMBSTONE_BYTES_PER_REQUEST = 1 << 20;
+
     private final PartitionState state;
     private final TextEncoder encoder;
 
@@ -35,6 +38,7 @@ public final class WritePreparer {
                 new ArrayList<>(), new ArrayList<>(), state.getApplied().getAppliedVersion(), new ArrayList<>());
         // Beyond this allowance, the replicas read a row themselves, or small patches would make huge entries.
         long allowedBytes = HINT_BYTES_PER_REQUEST;
+        long allowedTombstoneBytes = TOMBSTONE_BYTES_PER_REQUEST;
         ByteString previousWorkspaceKey = ByteString.EMPTY;
         RowBudget budget = new RowBudget();
         for (WriteOperation operation : operations) {
@@ -55,19 +59,26 @@ public final class WritePreparer {
             }
             allowedBytes += HINT_BYTES_PER_OPERATION
                     + operation.getPut().getHeader().getChunkList().size();
-            if (workspaceKey.size() < operation.getKey().size() && row.size() <= allowedBytes) {
-                hint.setDocument(row);
-                allowedBytes -= row.size();
-            }
             DocumentRow document = LogTables.decodeDocument(
                     operation.hasPut() || (state.hasLostTexts() && (operation.hasPatch() || operation.hasDelete()))
                             ? row
                             : ByteString.EMPTY);
+            if (workspaceKey.size() < operation.getKey().size() && row.size() <= allowedBytes) {
+                hint.setDocument(row);
+                allowedBytes -= row.size();
+            } else if (inheritsReadersOfTombstone(operation, document) && row.size() <= allowedTombstoneBytes) {
+                hint.setDocument(row);
+                allowedTombstoneBytes -= row.size();
+            }
             hint.setTextLost(state.isTextLost(document));
             prepared.operations().add(operation.hasPut() ? preparePut(operation, document, hint, response) : operation);
             prepared.hints().add(hint.build());
         }
         return prepared;
+    }
+
+    private static boolean inheritsReadersOfTombstone(WriteOperation operation, DocumentRow row) {
+        return operation.hasPut() && !operation.getPut().hasReaders() && !operation.hasIfVersion() && !row.hasHeader();
     }
 
     private WriteOperation preparePut(

@@ -90,7 +90,6 @@ class DamagedRowReplaySimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only the damaged row had the readers that the tombstone kept")
     void putAfterADeleteOfALostRowKeepsTheReaders() {
         putAndFlushPage(MANY_READERS);
         workspace.deleteDocument("page").requireSuccess();
@@ -98,6 +97,24 @@ class DamagedRowReplaySimulationTest {
 
         crashWithDamagedPage();
 
+        assertReadersAreKept();
+    }
+
+    @Test
+    @ExpectedToFail("Only the damaged row had the readers, because the leader read it before the delete")
+    void putInOneBatchWithTheDeleteOfALostRowKeepsTheReaders() {
+        putAndFlushPage(MANY_READERS);
+        List<Map<String, Object>> operations = List.of(
+                workspace.createOperation("delete", "page"),
+                workspace.createOperation("put", "page", "text", "new text"));
+        workspace.writeOperations(operations.size(), operations::get);
+
+        crashWithDamagedPage();
+
+        assertReadersAreKept();
+    }
+
+    private void assertReadersAreKept() {
         assertThat(workspace
                         .getDocument("page")
                         .requireSuccess()
