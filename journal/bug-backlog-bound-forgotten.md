@@ -15,3 +15,7 @@ idle workspaces for the backlog of others.
 
 **Cost.** Up to one more entry a second while a shard is silent or far behind, and one more control row. An election can still forget the last
 second's puts, and the counts of all but the 1,024 heaviest workspaces of a shard. The partition's total covers those workspaces.
+
+**Failed attempt** at that last second (`BackpressureTest.electionRightAfterThePutsDoesNotResetABound`, expected to fail). The new leader added the changes in its feed
+cache since the last tick. That test then passed. But reports are not in the log, so the leader also counted chunks that were already embedded, and answered `BACKLOG_FULL` for an empty backlog.
+A summary in every entry was not tried. It lists up to 1,024 workspaces for each shard.

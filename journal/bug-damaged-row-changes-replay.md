@@ -26,4 +26,6 @@ row counted as lost, and the patch replayed as `NOT_FOUND`. A row without its so
 recovery the deleted page stays deleted and `verify` finds no difference.
 
 **Cost.** A write with a source version, or a conditional write to a lost row, stops the whole partition if it has no usable hint: `versionedPatchWithoutAHintAffectsOnlyItsPage` is expected to fail.
+No replay can decide such an entry: with a lower stored source version it took a version, with a higher one it did not, and the entry is the same in both cases.
+The leader could log a [predicted outcome](bug-refused-write-removes-readers.md) instead of the row. That was not tried. It would evaluate every such write twice.
 The position, the copy cursor and a reconstructed workspace row each have a new optional field.

@@ -6,8 +6,6 @@ been shown are in the [README](../README.md#known-issues).
 ## Log and controller
 
 - After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
-- `ReplayCheck` covers rows, not texts. A restore that compares a text without a usable hint may take a version in a replay, if every copy of that text was lost meanwhile.
-- It also misses an entry that a leader prepared before the damage and appends only after it has answered the repair's query.
 - After `recover --partition`, two former voters that return without a restart keep a leader until their check for removal, about 3 s later. A gateway with their old location may write there.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.

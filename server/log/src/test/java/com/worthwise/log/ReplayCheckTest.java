@@ -9,6 +9,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.PutWorkspace;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.DiskException;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the entries of an intact replica to a state copy with an altered row. */
 final class ReplayCheckTest {
@@ -35,17 +37,7 @@ final class ReplayCheckTest {
 
     @Test
     void hintFromBeforeTheCopyRestoresAWorkspaceThatWasReconstructedAsDeleted() throws IOException {
-        ByteString workspaceKey = Keys.getWorkspaceKey(KEY);
-        long version = source.write(WriteOperation.newBuilder()
-                        .setKey(workspaceKey)
-                        .setPutWorkspace(PutWorkspace.getDefaultInstance())
-                        .build())
-                .getVersion();
-        PreparedWrite write = prepareBeforeAnotherWrite(createPut(1));
-        copyState(batch -> batch.getWorkspacesBuilder(0)
-                .clearRow()
-                .addIndexEntriesBuilder()
-                .setVersion(version));
+        PreparedWrite write = prepareAndReconstructWorkspace();
 
         assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
     }
@@ -71,6 +63,54 @@ final class ReplayCheckTest {
         putOtherDocument(target);
 
         assertThat(target.applyWrite(write).getFirst().getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
+    }
+
+    @Test
+    void hintOfAnEntryThatIsAppendedAfterTheRepairReplacesALostRow() throws IOException {
+        source.write(createPut(3));
+        PreparedWrite write = prepareBeforeAnotherWrite(createPut(4));
+        copyState(ReplayCheckTest::loseRow);
+        putOtherDocument(source);
+        putOtherDocument(target);
+
+        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
+    }
+
+    @Test
+    void hintOfAnEntryThatIsAppendedAfterTheRepairReplacesAReconstructedWorkspace() throws IOException {
+        PreparedWrite write = prepareAndReconstructWorkspace();
+        putOtherDocument(source);
+        putOtherDocument(target);
+
+        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
+        assertThat(target.countRows("changes")).isEqualTo(source.countRows("changes"));
+    }
+
+    @Test
+    @ExpectedToFail("Only the lost text shows whether the restore changed it")
+    void restoreWithoutAComparisonKeepsItsOutcomeIfTheTextIsLost() throws IOException {
+        WriteOperation put = Operations.createPut(KEY, "text");
+        PreparedWrite restore = source.prepareWrite(
+                List.of(put.toBuilder().setRestore(Restore.getDefaultInstance()).build()));
+        source.write(put);
+        copyState(batch -> batch.getDocumentsBuilder(0).clearPageText().setIncomplete(true));
+
+        assertThat(target.applyWrite(restore)).isEqualTo(source.applyWrite(restore));
+    }
+
+    private PreparedWrite prepareAndReconstructWorkspace() throws IOException {
+        ByteString workspaceKey = Keys.getWorkspaceKey(KEY);
+        long version = source.write(WriteOperation.newBuilder()
+                        .setKey(workspaceKey)
+                        .setPutWorkspace(PutWorkspace.getDefaultInstance())
+                        .build())
+                .getVersion();
+        PreparedWrite write = prepareBeforeAnotherWrite(createPut(1));
+        copyState(batch -> batch.getWorkspacesBuilder(0)
+                .clearRow()
+                .addIndexEntriesBuilder()
+                .setVersion(version));
+        return write;
     }
 
     private PreparedWrite prepareBeforeAnotherWrite(WriteOperation operation) {

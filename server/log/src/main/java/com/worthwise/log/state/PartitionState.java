@@ -68,6 +68,9 @@ public final class PartitionState {
     /** The last entry that has passed {@link #findReplayConflict}. */
     private long checkedIndex;
 
+    /** The applied version at the start or after the latest state copy. A hint from before it can predate a repair. */
+    private long loadedVersion;
+
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
@@ -107,7 +110,7 @@ public final class PartitionState {
         PositionRow position = advancePosition(index, command).build();
         WriteResponse.Builder response = WriteResponse.newBuilder();
         if (command.getOperationsCount() > 0) {
-            if (index <= applied.position().getReplayCheckIndex()) {
+            if (index <= applied.position().getReplayCheckIndex() || mayPredateRepair(command)) {
                 prepareReplay(index, command);
             }
             int doneCount = countAppliedOperations(index);
@@ -160,7 +163,7 @@ public final class PartitionState {
     private void prepareReplay(long index, LogCommand command) {
         ReplayCheck check = new ReplayCheck(database);
         Optional<String> cause = check.findConflict(command, countAppliedOperations(index));
-        if (index > checkedIndex && cause.isPresent()) {
+        if (index > checkedIndex && index <= applied.position().getReplayCheckIndex() && cause.isPresent()) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT, "cannot apply index=" + index + ", because " + cause.get(), null);
         }
@@ -170,6 +173,11 @@ public final class PartitionState {
             versionMap.resetState(applied.getAppliedVersion() + 1);
             listener.onVersionMapReset();
         }
+    }
+
+    /** A leader can read a row before it is damaged, and append the entry after it has reported its last index to the repair. */
+    private boolean mayPredateRepair(LogCommand command) {
+        return command.getHintVersion() < loadedVersion && command.getTracksLostSources() && !command.getSalvaged();
     }
 
     private int countAppliedOperations(long index) {
@@ -454,7 +462,8 @@ public final class PartitionState {
                 StateCopy.isUnfinished(database),
                 copyBatchCount);
         if (!loaded.copying()) {
-            versionMap.resetState(loaded.getAppliedVersion());
+            loadedVersion = loaded.getAppliedVersion();
+            versionMap.resetState(loadedVersion);
         }
         return loaded;
     }
