@@ -7,5 +7,5 @@
   No row referred to its own text and index entry afterwards, so no purge found them.
 - **Fix.** A replica reads its own row whenever the hinted row is from before the workspace's deletion. `e4d6857` can have left such texts, so an erasure now also scans the change index
   for entries that no row refers to, and removes them with their texts (`OrphanEraser`).
-- **Test.** `HiddenRowTest`.
+- **Test.** `HiddenRowTest`. On real processes the tester's script finds no text and no ID.
 - **Cost.** An erasure reads the change index once more. A write to a reopened workspace decodes its hint twice.

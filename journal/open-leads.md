@@ -9,6 +9,7 @@ been shown are in the [README](../README.md#known-issues).
 - After `recover --partition`, two former voters that return without a restart keep a leader until their check for removal, about 3 s later. A gateway with their old location may write there.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
+- `WalDamageTest.keepsTheEntriesOfASegmentWhoseHeaderIsDamaged` fails with seed 16, one of 60. The group waits and names entry 2 as damaged on both disks. The 200 zeroed bytes probably reach that entry.
 
 ## Stores, search and embedder
 

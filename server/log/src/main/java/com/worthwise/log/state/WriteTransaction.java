@@ -46,6 +46,9 @@ final class WriteTransaction {
 
     private static final int CHANGE_OVERHEAD_BYTES = 16;
 
+    /** A backup chooses a deletion's public version, so an unbounded skip to it could exhaust the partition's versions. */
+    private static final int MAX_SKIPPED_VERSION_COUNT = 1000;
+
     private final DatabaseReader database;
     private final VersionMap versionMap;
     private final long hintVersion;
@@ -262,8 +265,14 @@ final class WriteTransaction {
     }
 
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
-        // A write from before this deletion can name the version of the restored one.
-        lastVersion += lastVersion + 1 == workspace.row.getRestoredDeletedVersion() ? 2 : 1;
+        // A late request can name the public version of an earlier deletion. Those after a restored one are
+        // consecutive.
+        long publicVersion = workspace.row.getRestoredDeletedVersion();
+        int maxSkippedCount = workspace.row.getAcknowledgedDeletedVersion() == 0 ? 1 : MAX_SKIPPED_VERSION_COUNT;
+        if (publicVersion > lastVersion && publicVersion - lastVersion <= maxSkippedCount) {
+            lastVersion = publicVersion;
+        }
+        lastVersion++;
         workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion, lastVersion)
                 .setLatestVersion(lastVersion)
                 .setDeletedVersion(lastVersion)

@@ -134,23 +134,37 @@ class WriteSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "If-Match accepts the partition's version of a deletion, which an earlier deleted_version can equal")
     void lateReopeningKeepsALaterDeletionOfARestoredWorkspace() {
+        assertLateReopeningIsRefused(20, 2);
+    }
+
+    @Test
+    @ExpectedToFail("A deletion skips at most 1,000 versions, because a backup chooses the first deleted_version")
+    void reopeningThatIsOverAThousandDeletionsLateKeepsTheDeletion() {
+        assertLateReopeningIsRefused(2100, 1001);
+    }
+
+    private void assertLateReopeningIsRefused(long exportedVersion, int deletionCount) {
         String path = workspace.getPath();
         api.client
-                .sendRequest("DELETE", path + "?deleted_version=20&deleted_time_ms=1")
+                .sendRequest("DELETE", path + "?deleted_time_ms=1&deleted_version=" + exportedVersion)
                 .requireSuccess();
-        api.client.sendRequest("PUT", path, "", "If-Match", "\"20\"").requireSuccess();
-        // These deletions get deleted_version 21 and 22, and the next one follows the partition's version 20.
-        reopenWorkspace();
-        reopenWorkspace();
-        for (long version = 0; version < 20; ) {
+        api.client
+                .sendRequest("PUT", path, "", "If-Match", "\"%d\"".formatted(exportedVersion))
+                .requireSuccess();
+        // The first of these gets deleted_version exportedVersion + 1, which the partition reaches at the last
+        // deletion.
+        for (int index = 0; index < deletionCount; index++) {
+            reopenWorkspace();
+        }
+        for (long version = 0; version < exportedVersion; ) {
             version = workspace.putText("page", "text " + version);
         }
         api.client.sendRequest("DELETE", path).requireSuccess();
 
-        api.client.sendRequest("PUT", path, "", "If-Match", "\"21\"").requireStatus(410);
+        api.client
+                .sendRequest("PUT", path, "", "If-Match", "\"%d\"".formatted(exportedVersion + 1))
+                .requireStatus(410);
     }
 
     @Test
