@@ -91,6 +91,7 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `SalvagedWritesTest`, `RecoveryAfterMissedSplitTest` | Their helpers apply the operations as the leader encoded them, and read the membership's index instead of assuming 1 | Equivalent, with added cases | None |
 | `SalvagedWritesTest` | Its helper adds the results of the conditions to the hints, as the leader does | Equivalent, with added cases | None |
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest`, `StoredValuesTest` and others | Added cases, new constructor arguments | Equivalent | None |
+| `EmbedderOutageDetectorTest` | Its fixture registers the vector metrics with one pending chunk, because the detector now reads that gauge | Equivalent, with an added case | None |
 | `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |
 

@@ -18,6 +18,7 @@ final class EmbedderOutageDetector {
     private final Collection<Counter> failures;
     private final Collection<Counter> inputFailures;
     private final Collection<Gauge> retryDelays;
+    private final Collection<Gauge> pendingChunks;
     private final long callTimeoutMillis;
 
     private double inputCount;
@@ -26,6 +27,7 @@ final class EmbedderOutageDetector {
     private double failureCountAtSuccess;
     private long healthyMillis;
     private long failureMillis;
+    private boolean inputFailedLast;
 
     EmbedderOutageDetector(MeterRegistry registry, Duration callTimeout) {
         inputs = registry.find("worthwise.embedder.inputs")
@@ -40,11 +42,16 @@ final class EmbedderOutageDetector {
         retryDelays = registry.find("worthwise.embedder.retry.delay")
                 .tag("pool", "documents")
                 .gauges();
+        pendingChunks = registry.find("worthwise.vector.chunks.pending").gauges();
         callTimeoutMillis = callTimeout.toMillis();
     }
 
     static double sumCounters(Collection<Counter> counters) {
         return counters.stream().mapToDouble(Counter::count).sum();
+    }
+
+    private static double sumGauges(Collection<Gauge> gauges) {
+        return gauges.stream().mapToDouble(Gauge::value).sum();
     }
 
     /** Call it periodically. */
@@ -55,10 +62,16 @@ final class EmbedderOutageDetector {
         failureCount = sumCounters(failures);
         inputFailureCount = sumCounters(inputFailures);
         inputCount = sumCounters(inputs);
-        long retryDelayMillis =
-                Math.round(1e3 * retryDelays.stream().mapToDouble(Gauge::value).sum());
+        long retryDelayMillis = Math.round(1e3 * sumGauges(retryDelays));
+        if (failureCount > previousFailureCount) {
+            inputFailedLast = false;
+        } else if (inputFailureCount > previousInputFailureCount) {
+            inputFailedLast = true;
+        }
+        // The failed retry of a rejected chunk leaves a retry delay for which no chunk waits.
+        boolean delayIgnored = inputFailedLast && sumGauges(pendingChunks) == 0;
         // No second call can fail before the requested delay has passed.
-        boolean throttled = retryDelayMillis >= MIN_OUTAGE_MILLIS;
+        boolean throttled = retryDelayMillis >= MIN_OUTAGE_MILLIS && !delayIgnored;
         if (inputCount > previousInputCount || (failureCount == failureCountAtSuccess && !throttled)) {
             failureCountAtSuccess = failureCount;
             healthyMillis = nowMillis;

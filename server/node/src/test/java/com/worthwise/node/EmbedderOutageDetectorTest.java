@@ -12,11 +12,13 @@ import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EmbedderOutageDetectorTest {
@@ -29,9 +31,15 @@ class EmbedderOutageDetectorTest {
     private final HttpHandler healthyHandler =
             new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), 768);
     private final Embedder embedder = OpenAiEmbedder.forDocuments(node);
+    private final VectorMetrics metrics = new VectorMetrics(node.getMeterRegistry());
     private final EmbedderOutageDetector detector =
             new EmbedderOutageDetector(node.getMeterRegistry(), Duration.ofSeconds(30));
     private long nowSeconds;
+
+    @BeforeEach
+    void addPendingChunk() {
+        metrics.pendingChunks.set(1);
+    }
 
     @Test
     void reportsALongRetryAfterUntilACallSucceeds() {
@@ -54,6 +62,19 @@ class EmbedderOutageDetectorTest {
         assertThat(sampleOutage(9)).containsOnly(false);
         assertThat(sampleOutage(111)).containsOnly(true);
         assertThat(sampleOutage(40)).endsWith(false);
+    }
+
+    @Test
+    void ignoresTheRetryAfterOfARejectedChunk() {
+        callEmbedder(healthyHandler);
+        for (int retryIndex = 0; retryIndex < 5; retryIndex++) {
+            addPendingChunk();
+            callEmbedder(_ ->
+                    CompletableFuture.completedFuture(new HttpResponse(500, Map.of("retry-after", "30"), new byte[0])));
+            assertThat(sampleOutage(1)).containsOnly(false);
+            metrics.pendingChunks.set(0);
+            assertThat(sampleOutage(19)).containsOnly(false);
+        }
     }
 
     @Test
