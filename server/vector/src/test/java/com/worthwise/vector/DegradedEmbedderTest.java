@@ -282,6 +282,20 @@ class DegradedEmbedderTest {
     }
 
     @Test
+    @ExpectedToFail("The control probe has 4 bytes for each word of an accepted input, so it succeeds")
+    void lastingOverloadAboveTheControlProbeSizeDividesNoChunk() {
+        embedLongTextAndFailAboveLength(950);
+        String text = "another ".repeat(150);
+        cluster.log.putDocument("w", "page", text);
+        cluster.runFor(180_000);
+
+        cluster.embedder.faults = _ -> null;
+        cluster.runFor(60_000);
+
+        assertThat(cluster.embedder.embeddedTexts).contains(text);
+    }
+
+    @Test
     void loweredLengthLimitThatGivesStatus500DelaysOnlyTheFirstDivision() {
         embedLongTextAndFailAboveLength(400);
         cluster.log.putDocument("w", "page", "word ".repeat(150));
