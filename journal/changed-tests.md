@@ -99,3 +99,4 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 
 `SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bug-refused-write-removes-readers.md), and so contradicted
 `conditionalDeleteAfterAConcurrentRefusedWriteIsKept`. An expired proposal now precedes its writes. The writes and the assertions are the same.
+A second reader (a model) found it as strict. It now stands for entries without a recorded result, such as those of earlier releases.

@@ -10,6 +10,9 @@ been shown are in the [README](../README.md#known-issues).
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
 - `WalDamageTest.keepsTheEntriesOfASegmentWhoseHeaderIsDamaged` fails with seed 16, one of 60. The group waits and names entry 2 as damaged on both disks. The 200 zeroed bytes probably reach that entry.
+- After four recoveries past a damaged entry, 6 of 1,536 pages with racing writes lacked readers of an acknowledged patch. The manual allows that for content that may be outdated; nobody has traced them.
+- A gateway may keep answering "two clusters are running" while its controller is down.
+- A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
 
 ## Stores, search and embedder
 
@@ -25,9 +28,11 @@ been shown are in the [README](../README.md#known-issues).
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
+- With 32 pages of 5,000 chunks, searches with `max_hits_per_document=1` took 1.5 to 8.5 s on a loaded machine, and 0.1 s without it.
 
 ## Clients and gateway
 
+- By reading, `CandidateJoin.readRows` adds up the reservations of its retries, so a search may get 413 below 60 MiB.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.

@@ -218,6 +218,12 @@ final class FeedFollower implements FeedFetch.Listener {
 
     @Override
     public void handleResponse(FeedFetch fetch, String address, FetchChangesResponse response) {
+        // A member that was declared lost can still run, with the writes that the recovery has discarded.
+        if (tracker.isLostVersion(response.getSourceAppliedVersion())) {
+            String message = "a forced recovery discarded sourceAppliedVersion=" + response.getSourceAppliedVersion();
+            handleFailure(fetch, address, new RpcException(RpcStatus.UNAVAILABLE, message));
+            return;
+        }
         if (!address.equals(fetch.getFirstAddress()) && response.getThroughVersion() > response.getAfterVersion()) {
             sources.recordFailure(fetch.getFirstAddress(), context.getNowMillis());
         }

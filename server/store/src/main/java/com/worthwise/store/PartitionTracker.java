@@ -229,7 +229,7 @@ final class PartitionTracker {
     void requireNoLostVersion(ReplicaCheckpoint checkpoint) {
         for (LostVersions lost : descriptor.getLostVersionsList()) {
             for (long version : List.of(checkpoint.getAppliedVersion(), checkpoint.getBarrierVersion())) {
-                if (lost.getAfterVersion() < version && version < lost.getBeforeVersion()) {
+                if (containsVersion(lost, version)) {
                     throw new DiskException(
                             DiskException.Kind.CORRUPT,
                             "the rows reflect version=" + version + ", but a forced recovery reset the log to version="
@@ -238,6 +238,15 @@ final class PartitionTracker {
                 }
             }
         }
+    }
+
+    /** Returns true if a forced recovery has discarded {@code version}. */
+    boolean isLostVersion(long version) {
+        return descriptor.getLostVersionsList().stream().anyMatch(lost -> containsVersion(lost, version));
+    }
+
+    private static boolean containsVersion(LostVersions lost, long version) {
+        return lost.getAfterVersion() < version && version < lost.getBeforeVersion();
     }
 
     boolean isRetired() {

@@ -1,0 +1,50 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.Operation;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** After a forced recovery, the stores reach both the recovered log node and those that it has declared lost. */
+class DiscardedFeedTest {
+    private final SplitCluster split = new SplitCluster(3, Map.of());
+    private final SimulatedCluster cluster = split.cluster;
+
+    @Test
+    void resetStoresFetchNoDiscardedVersionFromTheLostNodes() {
+        String survivorName = split.followerNames.getFirst();
+        List<String> lostNames = List.of(split.leaderName, split.followerNames.getLast());
+        String survivorAddress = SimulatedCluster.getAddress(survivorName);
+        cluster.getSimulation().getNetwork().isolateMachine(survivorAddress);
+        split.writePages(1);
+        lostNames.forEach(cluster::pauseNode);
+        cluster.getSimulation().getNetwork().healPartitions();
+        for (String name : lostNames) {
+            cluster.getSimulation().getNetwork().blockLink(survivorAddress, SimulatedCluster.getAddress(name));
+            cluster.getSimulation().getNetwork().blockLink(SimulatedCluster.getAddress(name), survivorAddress);
+        }
+        List<String> otherNames = Stream.of("text", "metadata", "vector", "gateway")
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .toList();
+        otherNames.forEach(cluster::pauseNode);
+        lostNames.forEach(name -> split.recoverWithDataLoss(survivorName, name));
+        lostNames.forEach(cluster::resumeNode);
+        cluster.waitFor(Duration.ofSeconds(3));
+        otherNames.forEach(cluster::resumeNode);
+        cluster.waitFor(Duration.ofSeconds(12));
+
+        lostNames.forEach(cluster::destroyNode);
+        cluster.waitFor(Duration.ofSeconds(40));
+
+        Operation.Verification verification = split.operator
+                .waitForOperation(split.operator.startOperation("verifications", Map.of()), SplitCluster.TIMEOUT)
+                .result();
+        assertThat(verification.checkedDocumentCount()).isEqualTo(split.textsByWorkspace.size());
+        assertThat(verification.countDifferences()).isZero();
+    }
+}
