@@ -379,6 +379,41 @@ final class ImportFailureTest {
                 .containsExactly("a.md");
     }
 
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 2})
+    void reportsANameLengthThatTurnsAPageIntoADirectory(byte nameLength) throws IOException {
+        Path archive = createArchive(Zip64Mode.Never, "a.md", "x/b.md");
+        byte[] bytes = Files.readAllBytes(archive);
+        bytes[new String(bytes, ISO_8859_1).lastIndexOf("PK\1\2") + 28] = nameLength;
+
+        CommandResult result = importPath(Files.write(archive, bytes));
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("the zip archive is damaged");
+        assertThat(client.getDocument(workspaceId, "a.md")).isPresent();
+    }
+
+    @Test
+    void continuesAfterAPartWithANegativeZip64Offset() throws IOException {
+        byte[] damagedPart = Files.readAllBytes(createArchive(Zip64Mode.Always, "a.md"));
+        damagedPart[new String(damagedPart, ISO_8859_1).lastIndexOf("PK\6\6") + 55] = Byte.MIN_VALUE;
+        List<byte[]> parts = List.of(damagedPart, Files.readAllBytes(createArchive(Zip64Mode.Never, "b.md")));
+        Path file = directory.resolve("parts.zip");
+        try (ZipArchiveOutputStream archive = new ZipArchiveOutputStream(file)) {
+            for (int index = 0; index < parts.size(); index++) {
+                archive.putArchiveEntry(new ZipArchiveEntry(index + ".zip"));
+                archive.write(parts.get(index));
+                archive.closeArchiveEntry();
+            }
+        }
+
+        CommandResult result = importPath(file);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("0.zip: cannot read the zip archive");
+        assertThat(client.getDocument(workspaceId, "b.md")).isPresent();
+    }
+
     private Path createArchive(Zip64Mode mode, String... names) throws IOException {
         Path file = directory.resolve("pages.zip");
         try (ZipArchiveOutputStream archive = new ZipArchiveOutputStream(file)) {

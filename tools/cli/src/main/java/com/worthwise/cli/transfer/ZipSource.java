@@ -57,10 +57,7 @@ final class ZipSource implements ImportSource {
 
     private void readArchive(
             Path archiveFile, String archiveLocation, Consumer<ImportRecord> uploader, ImportReport report) {
-        try (ZipFile archive = ZipFile.builder()
-                        .setPath(archiveFile)
-                        .setCharset(nameEncoding)
-                        .get();
+        try (ZipFile archive = openArchive(archiveFile);
                 RandomAccessFile headers = new RandomAccessFile(archiveFile.toFile(), "r")) {
             List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
             if (archive.getFirstLocalFileHeaderOffset() > 0 && startsWithEntry(archiveFile)) {
@@ -72,11 +69,11 @@ final class ZipSource implements ImportSource {
                         "the central directory of the zip archive is damaged, so files after entry " + entries.size()
                                 + " are not imported");
             }
-            entries.removeIf(entry -> getPath(entry).isEmpty() || getPath(entry).endsWith("/"));
             boolean hasParts = archiveFile.equals(file)
                     && entries.stream()
                             .map(ZipSource::getPath)
-                            .allMatch(path -> PageFiles.isHidden(path)
+                            .allMatch(path -> isDirectory(path)
+                                    || PageFiles.isHidden(path)
                                     || path.toLowerCase(Locale.ROOT).endsWith(".zip"));
             for (ZipArchiveEntry entry : entries) {
                 String path = getPath(entry);
@@ -85,7 +82,12 @@ final class ZipSource implements ImportSource {
                     report.recordFailure(
                             location,
                             "the zip archive is damaged: this name in its central directory differs from the entry's local header");
-                } else if (hasParts && !PageFiles.isHidden(path)) {
+                    continue;
+                }
+                if (isDirectory(path)) {
+                    continue;
+                }
+                if (hasParts && !PageFiles.isHidden(path)) {
                     readPart(archive, entry, location, uploader, report);
                 } else if (PageFiles.isPage(path) && !entry.isUnixSymlink()) {
                     pages.readFile(location, path, entry.getCompressedSize(), () -> openEntry(archive, entry), report)
@@ -97,6 +99,22 @@ final class ZipSource implements ImportSource {
         } catch (IOException e) {
             reportUnreadable(archiveLocation, e, report);
         }
+    }
+
+    private ZipFile openArchive(Path archiveFile) throws IOException {
+        try {
+            return ZipFile.builder()
+                    .setPath(archiveFile)
+                    .setCharset(nameEncoding)
+                    .get();
+        } catch (IllegalArgumentException e) {
+            // The library seeks to a Zip64 offset without checking its sign.
+            throw new ZipException("it has an invalid offset or size (" + e + ")");
+        }
+    }
+
+    private static boolean isDirectory(String path) {
+        return path.isEmpty() || path.endsWith("/");
     }
 
     /** Without the outer end record, the library finds that of an inner archive, and takes all before it for a preamble. */
