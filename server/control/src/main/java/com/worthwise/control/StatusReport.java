@@ -109,8 +109,7 @@ final class StatusReport {
             if (report == null) {
                 replica.setState(describeAbsence(member.getAddress()));
             } else {
-                replica.setState(
-                                member.learner() ? "learner" : report.status().getServing() ? "serving" : "catching_up")
+                replica.setState(describeMember(partition.group, member, report))
                         .setAppliedVersion(report.status().getAppliedVersion())
                         .setLogTerm(report.status().getLogTerm())
                         .setLogIndex(report.status().getLogIndex())
@@ -118,6 +117,16 @@ final class StatusReport {
             }
         }
         addMembershipChange(group, PlannerLimits.getReplicationFactor(Role.LOG));
+    }
+
+    private static String describeMember(TrackedGroup group, MemberView member, TrackedNode.GroupReplica report) {
+        if (member.learner()) {
+            return "learner";
+        }
+        if (!report.status().getServing()) {
+            return "catching_up";
+        }
+        return group.isMemberStalled(member.getAddress()) ? "stalled" : "serving";
     }
 
     private boolean isFenced(TrackedPartition partition, Replica replica) {

@@ -7,21 +7,28 @@ import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The membership and leader of a Raft group, from the reports of its replicas, which can be late or reordered. */
 final class TrackedGroup {
     private static final Comparator<PartitionReplicaStatus> MEMBERSHIP_ORDER = Comparator.comparingInt(
                     PartitionReplicaStatus::getMembershipTerm)
             .thenComparingLong(PartitionReplicaStatus::getMembershipIndex);
+    private static final long STALL_TIMEOUT_MILLIS = 10_000;
 
     private final long groupId;
     private final LeaderContext context;
+    private final Map<String, Stall> stallsByAddress = new HashMap<>();
     private PartitionReplicaStatus membership;
     private boolean reported;
     private long membershipMillis;
     private String leaderAddress = "";
     private long leaderReportMillis;
+
+    /** Consecutive reports of one {@code logIndex} by a serving member that its leader does not list as caught up. */
+    private record Stall(long logIndex, long firstReportMillis, long lastReportMillis) {}
 
     /** A report replaces {@code recorded} only with the same membership or a later one. */
     TrackedGroup(GroupMembership recorded, LeaderContext context) {
@@ -55,7 +62,29 @@ final class TrackedGroup {
             membership = status;
             reported = true;
         }
+        recordStall(address, status);
         return fromLeader;
+    }
+
+    private void recordStall(String address, PartitionReplicaStatus status) {
+        Stall previous = stallsByAddress.remove(address);
+        boolean behind = !getLeaderAddress().isEmpty()
+                && membership.getMembersList().stream()
+                        .anyMatch(member ->
+                                member.getReplica().getReplicaId() == status.getReplicaId() && !member.getCaughtUp());
+        if (behind && status.getServing()) {
+            long nowMillis = context.getNowMillis();
+            long firstReportMillis = previous != null && previous.logIndex() == status.getLogIndex()
+                    ? previous.firstReportMillis()
+                    : nowMillis;
+            stallsByAddress.put(address, new Stall(status.getLogIndex(), firstReportMillis, nowMillis));
+        }
+    }
+
+    /** Returns true if the member at {@code address} reports that it serves, but is behind and receives no entries. */
+    boolean isMemberStalled(String address) {
+        Stall stall = stallsByAddress.get(address);
+        return stall != null && stall.lastReportMillis() - stall.firstReportMillis() >= STALL_TIMEOUT_MILLIS;
     }
 
     /** Recorded members without a position yield only to a replica that has satisfied the restart rule. */

@@ -3,18 +3,15 @@ package com.worthwise.node;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.network.CertificateExpiry;
+import com.worthwise.runtime.network.TlsContexts;
+import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 
 /** The meters of the process, its disk and its certificate. */
 final class ProcessMetrics {
@@ -26,10 +23,9 @@ final class ProcessMetrics {
         Gauge.builder("worthwise.node.ready", () -> node.areReplicasReady() ? 1 : 0)
                 .description("1 while /readyz/replicas answers 200")
                 .register(registry);
-        double expirySeconds =
-                readCertificateExpirySeconds(environment.getSettings().get(RuntimeSettings.TLS_CERTIFICATE_FILE));
+        double expirySeconds = readCertificateExpirySeconds(environment.getSettings());
         Gauge.builder("worthwise.tls.certificate.expiry", () -> expirySeconds)
-                .description("Unix time at which the certificate that this node loaded expires; NaN without TLS")
+                .description("Unix time at which the loaded certificate or one of its issuers expires; NaN without TLS")
                 .baseUnit("seconds")
                 .register(registry);
         new JvmMemoryMetrics().bindTo(registry);
@@ -55,18 +51,15 @@ final class ProcessMetrics {
                 .register(registry);
     }
 
-    private static double readCertificateExpirySeconds(String certificateFile) {
-        if (certificateFile.isEmpty()) {
+    private static double readCertificateExpirySeconds(Settings settings) {
+        if (!TlsContexts.isTlsEnabled(settings)) {
             return Double.NaN;
         }
-        try (InputStream input = Files.newInputStream(Path.of(certificateFile))) {
-            X509Certificate certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-            return (double) certificate.getNotAfter().toInstant().getEpochSecond();
-        } catch (IOException | CertificateException _) {
-            // The listener has accepted the file, which may hold the private key before the certificate.
-            return Double.NaN;
-        }
+        return CertificateExpiry.readExpiry(
+                        Path.of(settings.get(RuntimeSettings.TLS_CERTIFICATE_FILE)),
+                        Path.of(settings.get(RuntimeSettings.TLS_CA_FILE)))
+                .map(expiry -> (double) expiry.getEpochSecond())
+                .orElse(Double.NaN);
     }
 
     private static double readCpuSeconds() {

@@ -186,6 +186,16 @@ final class ClientConnection {
         transport.notifyDisconnect(address);
     }
 
+    /** Appends the root cause, because OpenSSL has one message for every rejected certificate. */
+    private static String describeFailure(Throwable failure) {
+        Throwable rootCause = failure;
+        while (rootCause.getCause() != null) {
+            rootCause = rootCause.getCause();
+        }
+        String message = String.valueOf(failure.getMessage());
+        return message.contains(String.valueOf(rootCause.getMessage())) ? message : message + ": " + rootCause;
+    }
+
     private static final class Call<R> {
         final CompletableFuture<R> result = new CompletableFuture<>();
         final ByteBuf frame;
@@ -279,7 +289,7 @@ final class ClientConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            closeReason = String.valueOf(cause.getMessage());
+            closeReason = describeFailure(cause);
             if (!(cause instanceof IOException)) {
                 transport.reportHandshakeFailure(address, closeReason);
             }

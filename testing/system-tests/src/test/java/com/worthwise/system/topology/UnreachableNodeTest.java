@@ -1,0 +1,66 @@
+package com.worthwise.system.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node whose own calls succeed, while no call reaches it, as with a certificate that its peers reject. */
+final class UnreachableNodeTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.SEPARATE_ROLES, Map.of());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logReplicasWithoutEntriesAreStalled(boolean restartsNode) {
+        dropCallsTo("log-2");
+        if (restartsNode) {
+            cluster.killNode("log-2");
+            cluster.startNode("log-2");
+        }
+        cluster.waitFor(Duration.ofSeconds(20));
+
+        for (int sampleIndex = 0; sampleIndex < 30; sampleIndex++) {
+            cluster.waitFor(Duration.ofSeconds(1));
+            ClusterStatus status = getStatus();
+            assertThat(status.nodes()).allMatch(node -> node.state().equals("up"));
+            assertThat(status.isHealthy()).isFalse();
+            assertThat(status.shards())
+                    .flatExtracting(ClusterStatus.Shard::replicas)
+                    .allMatch(
+                            replica -> replica.state().equals(replica.node().equals("log-2") ? "stalled" : "serving"));
+        }
+
+        cluster.getSimulation().getNetwork().removeInterceptor();
+        cluster.getOperator().waitUntilHealthy();
+    }
+
+    @Test
+    @ExpectedToFail("The state of a store replica comes only from its own heartbeats")
+    void unreachableStoreNodeIsNotHealthy() {
+        dropCallsTo("text-1");
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(getStatus().isHealthy()).isFalse();
+    }
+
+    private ClusterStatus getStatus() {
+        return cluster.getOperator().findStatus("").orElseThrow();
+    }
+
+    private void dropCallsTo(String name) {
+        String address = SimulatedCluster.getAddress(name);
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.response()
+                    || !message.receiver().equals(address)
+                    || message.sender().equals(address)) {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+}
