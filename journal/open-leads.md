@@ -46,4 +46,4 @@ been shown are in the [README](../README.md#known-issues).
 
 ## What no independent tester has covered since the fixes
 
-- Expired certificates, real power loss, and faults in workspaces of millions of chunks.
+- Real power loss, and faults in workspaces of millions of chunks.
