@@ -19,7 +19,8 @@ public final class PartitionEpochs {
     /** Returns the error message for a node whose {@code knownEpoch} has a later recovery than the leader's {@code leaderEpoch}. */
     public static String describeAbandonedRecovery(long partitionId, long knownEpoch, long leaderEpoch) {
         return "partitionId=" + partitionId + " has epoch=" + leaderEpoch + ", but a store or gateway has epoch="
-                + knownEpoch + " from a forced recovery that this log lacks. Stop all store and gateway nodes that"
-                + " joined the recovered cluster, then start them with empty data directories";
+                + knownEpoch + " from a forced recovery that this log lacks. Follow \"Recovery\" in docs/cli.md: the"
+                + " store and gateway nodes with that epoch need empty data directories, but they can also hold this log."
+                + " Empty one at a time, and only while every log partition has three serving replicas";
     }
 }

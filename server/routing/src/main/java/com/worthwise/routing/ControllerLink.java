@@ -115,7 +115,9 @@ public final class ControllerLink {
                                 participant -> participant.handleLostNodeNotice(response.getLostNodeNotice()));
                         environment.halt(
                                 "node " + node.getName() + " was declared lost by `worthwise recover` and cannot rejoin"
-                                        + " with its old data: start it with an empty data directory",
+                                        + " with its old data: start it with an empty data directory. If it served in"
+                                        + " a second cluster, keep the old one, which can have the only copy of"
+                                        + " that cluster's writes",
                                 null);
                         return;
                     }

@@ -100,6 +100,27 @@ class CompetingRecoveriesTest {
     }
 
     @Test
+    @ExpectedToFail("A replica without a leader finds the forced membership and deletes itself")
+    void secondClusterKeepsItsWritesAfterItsLogNodesPause() {
+        isolateFirstNode(3);
+        split.writePages(1);
+        declareLost(firstName, List.of(secondName));
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(20));
+        for (String name : List.of(secondName, thirdName)) {
+            cluster.pauseNode(name);
+            cluster.waitFor(Duration.ofSeconds(4));
+            cluster.resumeNode(name);
+            cluster.waitFor(Duration.ofSeconds(10));
+        }
+
+        cluster.killNode(firstName);
+        declareLost(thirdName, List.of(firstName));
+
+        split.assertPagesReadable();
+    }
+
+    @Test
     void secondClusterWaitsAlthoughNoneOfItsRunningNodesIsDeclared() {
         isolateFirstNode(4);
         declareLost(firstName, List.of(secondName));
