@@ -30,6 +30,17 @@ We repeated the comparison after further fixes, with `3a5d5623`, and again no ru
 | Search p99 in ms | 35.7 (35.5 to 39.2) | 35.7 (35.2 to 36.4) |
 | From acknowledged to searchable, p99 in ms | 306 (302 to 313) | 302 (296 to 314) |
 
+The last comparison, with `a61104db`, had no error or wrong answer either. The host was busier, and CPU time rose with the time that a run waited for it.
+
+| Median and range | `e4d6857` | `a61104db` |
+|---|---|---|
+| CPU seconds of the whole machine for a run | 875 (849 to 1,092) | 1,028 (898 to 1,029) |
+| Write p99 in ms | 64.6 (64.3 to 65.1) | 64.7 (64.6 to 64.8) |
+| Search p99 in ms | 35.5 (34.4 to 40.0) | 35.9 (35.8 to 36.1) |
+| From acknowledged to searchable, p99 in ms | 296 (288 to 314) | 316 (314 to 318) |
+
+On one node of 512 MiB with 128 partitions and fsyncs of 20 ms, `0a569b7f` acknowledged a third as many writes as `e4d6857`. That was one run each on a busy machine, and its cause is unknown.
+
 ## Availability
 
 Where the system used to guess, it now waits and names the cause. Each `bug-*.md` file has its own cost. The largest are:
@@ -38,6 +49,7 @@ Where the system used to guess, it now waits and names the cause. Each `bug-*.md
 - A cluster waits for an operator after all data directories were emptied or restored, and so does a new one with a copied secret.
 - A group waits for an operator if one WAL entry is damaged on a majority, or if the source of an empty replica loses its disk during the copy.
 - So does a partition whose unflushed writes depend on a row that is damaged on every replica.
+- The gateways of a second cluster answer 503 while a recovered one reaches it, even if that recovery was a mistake.
 - A store node exits after 60 s in which its whole disk fails.
 - A revocation gets 504 while a gateway is down and not drained.
 - A search is `partial` whenever a lagging store cannot resolve one of its candidates.

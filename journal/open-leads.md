@@ -29,6 +29,8 @@ been shown are in the [README](../README.md#known-issues).
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 - With 32 pages of 5,000 chunks, searches with `max_hits_per_document=1` took 1.5 to 8.5 s on a loaded machine, and 0.1 s without it.
+- After an embedder's length limit was lowered, the [wait of 30 minutes](bug-lasting-overload-divides-chunks.md) sent 403,000 failing calls for 300 pages, and short edits of that workspace lagged by 45 s or more. That was one run.
+- With eight refused pages and refused probes, one run of three had embedded only 6 of 30 other pages after 600 s.
 
 ## Clients and gateway
 
@@ -41,8 +43,7 @@ been shown are in the [README](../README.md#known-issues).
 ## Fixes that no independent tester has attacked on real processes
 
 - The child that survived an earlier release's recovery, the flush before a forced recovery, and a saved directory with overlapping ranges.
-- The numbering of deletions after a restore, `if_deleted_version` in `writeBatch`, and the erasure of tombstones during an upgrade's replay.
-- The deadline of a keyword scan. In the console: failed batches, a throttled embedder, and principals with commas.
+- A crash in a forced recovery's WAL write, the order of two recoveries with wrong clocks, the repair of texts before a store's reset, and the hints of late entries.
 
 ## What no independent tester has covered since the fixes
 
