@@ -9,6 +9,9 @@
 **Fix.** The delay of an input failure counts only while the node has pending chunks. In the same script, 0 of 40 samples had the report.
 A real node whose embedder gave that response to every call still reported it after about 10 s. The scheduling of calls is unchanged, and the fix has no cost.
 
+**Still open.** Another independent tester (a model) got the report in 14 of 35 samples with two vector nodes, because the pending chunks include those of followed shards.
+`EmbedderAlarmTest.rejectedChunkWithARetryAfter*` is expected to fail. No fix was tried, for lack of time.
+
 **Not covered.** By reading, a retry that gets 503 with a long `Retry-After` can still cause the report. That was not run.
 
 **Test.** `EmbedderOutageDetectorTest.ignoresTheRetryAfterOfARejectedChunk`.

@@ -91,7 +91,6 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `SalvagedWritesTest`, `RecoveryAfterMissedSplitTest` | Their helpers apply the operations as the leader encoded them, and read the membership's index instead of assuming 1 | Equivalent, with added cases | None |
 | `SalvagedWritesTest` | Its helper adds the results of the conditions to the hints, as the leader does | Equivalent, with added cases | None |
 | `MemoryPlanTest`, `LowDiskTest`, `CutOverConditionTest`, `StoredValuesTest` and others | Added cases, new constructor arguments | Equivalent | None |
-| `EmbedderOutageDetectorTest` | Its fixture registers the vector metrics with one pending chunk, because the detector now reads that gauge | Equivalent, with an added case | None |
 | `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |
 
@@ -100,3 +99,8 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 `SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bug-refused-write-removes-readers.md), and so contradicted
 `conditionalDeleteAfterAConcurrentRefusedWriteIsKept`. An expired proposal now precedes its writes. The writes and the assertions are the same.
 A second reader (a model) found it as strict. It now stands for entries without a recorded result, such as those of earlier releases.
+
+## With the report of a failing embedder
+
+`EmbedderOutageDetectorTest` got one pending chunk in every case, because [status 500 now counts only with one](bug-rejected-chunk-reports-embedder-outage.md). A second reader (a model) found
+the cases with 429 less strict for it. As it proposed, only the cases with 500 have that chunk now.

@@ -31,3 +31,11 @@ Two more independent testers (models) used another recorder and checker, which d
 
 **Neither record has a violation,** and `verify`, the erasure scans and the restores passed. The first tester corrected the checker for one documented 409.
 On `3a5d5623` it could not decide 550 repeated embeddings near faults and 20 values of `lag_ms` that were too high. These runs do not cover lossy recoveries or TLS either.
+
+## After the last fix
+
+Another independent tester (a model) extended that recorder with exactly predicted request sequences, restored deletions, lost responses and faults during splits. Its checker detects
+23 of 23 planted violations. On `ab6e4127`, three clusters had no violation in 147,438 operations and 85 faults, while an aimed script found [a bug](bug-restored-deletion-breaks-resend-bound.md).
+
+A developer (a model) ran the tester's script unchanged on `f08ded34`, with five nodes for 180 s: **20,544 operations, 61,378 hits, 50 faults and no violation.**
+It noted 42 repeated embeddings and one `lag_ms` that was too high. It covers no overload, client library, upgrade, recovery, TLS or power loss.

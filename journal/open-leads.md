@@ -34,6 +34,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
+- `import` reads a self-extracting zip as JSON Lines, and one damaged name length prints "cannot read the zip archive: null". Both exit with 1.
 - By reading, `CandidateJoin.readRows` adds up the reservations of its retries, so a search may get 413 below 60 MiB.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.

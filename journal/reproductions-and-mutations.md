@@ -5,7 +5,7 @@ A model ran both on a shared machine of 32 cores, once each.
 ## Scripts
 
 Independent testers (models) showed most bugs of release `e4d6857` with 65 scripts, each of which starts real processes. They are not in this repository.
-All ran on `9a957b46`; one fix of forced recoveries came later. **62 pass.** Three fail as written, and copies that still cause their faults passed on `43abf57f`:
+All ran on `f08ded34`. **62 pass.** Three fail as written, and copies that still cause their faults passed on `43abf57f`:
 
 | Script | Why it fails |
 |---|---|
@@ -18,4 +18,8 @@ One more script, about the default delay of erasure, needs `faketime` and was no
 
 ## Mutations
 
-`bin/test-mutations` detected all 31 on `3a5d5623`. None needed a repair.
+`bin/test-mutations` detected all 31 on `f08ded34`. None needed a repair.
+
+## Seeds
+
+`MembershipFaultsSimulationTest` passed seeds 3001 to 4000 on `a61104db`.

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EmbedderOutageDetectorTest {
@@ -36,11 +35,6 @@ class EmbedderOutageDetectorTest {
             new EmbedderOutageDetector(node.getMeterRegistry(), Duration.ofSeconds(30));
     private long nowSeconds;
 
-    @BeforeEach
-    void addPendingChunk() {
-        metrics.pendingChunks.set(1);
-    }
-
     @Test
     void reportsALongRetryAfterUntilACallSucceeds() {
         callEmbedder(healthyHandler);
@@ -55,6 +49,7 @@ class EmbedderOutageDetectorTest {
 
     @Test
     void reportsALongRetryAfterWithStatus500() {
+        metrics.pendingChunks.set(1);
         callEmbedder(healthyHandler);
         assertThat(sampleOutage(200)).containsOnly(false);
         callEmbedder(_ ->
@@ -68,7 +63,7 @@ class EmbedderOutageDetectorTest {
     void ignoresTheRetryAfterOfARejectedChunk() {
         callEmbedder(healthyHandler);
         for (int retryIndex = 0; retryIndex < 5; retryIndex++) {
-            addPendingChunk();
+            metrics.pendingChunks.set(1);
             callEmbedder(_ ->
                     CompletableFuture.completedFuture(new HttpResponse(500, Map.of("retry-after", "30"), new byte[0])));
             assertThat(sampleOutage(1)).containsOnly(false);

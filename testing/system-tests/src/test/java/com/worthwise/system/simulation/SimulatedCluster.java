@@ -51,6 +51,7 @@ public final class SimulatedCluster implements TestCluster {
             new SimulatedNetwork.Faults(0.01, 0.05, 0.05, Duration.ofSeconds(2));
 
     private final Simulation simulation;
+    private final SimulatedNode embedder;
     private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
     /** What each node keeps in its history directory, which a replaced disk does not affect. */
     private final Map<String, GroupMembership> controllerMembershipsByName = new HashMap<>();
@@ -97,7 +98,7 @@ public final class SimulatedCluster implements TestCluster {
         settings = new Settings(values);
         settings.validateAgainst(NodeSettings.ALL);
 
-        SimulatedNode embedder = simulation.startNode("embedder:1", Settings.DEFAULTS);
+        embedder = simulation.startNode("embedder:1", Settings.DEFAULTS);
         embedder.setHttpHandler(
                 new FakeEmbedderHandler(embedder.getTimer(), embedder, embedder.createRandom(), getDimensions()));
         clientNode = simulation.startNode("client:1", Settings.DEFAULTS);
@@ -167,6 +168,10 @@ public final class SimulatedCluster implements TestCluster {
     @Override
     public ApiConnection createConnection() {
         return connectTo(listNodes("gateway"));
+    }
+
+    public SimulatedNode getEmbedderNode() {
+        return embedder;
     }
 
     @Override

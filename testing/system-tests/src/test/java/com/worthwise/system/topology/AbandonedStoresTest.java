@@ -3,8 +3,6 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
-import com.worthwise.protocol.ControlMethods;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
@@ -103,26 +101,16 @@ class AbandonedStoresTest {
                 3, Map.of("repair.delay", "5s", "copy.min_file_copy_size", copiesFiles ? "0" : "1GiB"));
         cluster = split.cluster;
         split.followerNames.forEach(cluster::killNode);
-        split.followerNames.forEach(name -> declareLost(split.leaderName, name));
+        split.followerNames.forEach(name -> split.recoverWithDataLoss(split.leaderName, name));
         split.writePages(1);
         cluster.waitFor(SETTLING_TIME);
         assertLatestPageSearchable();
 
         cluster.killNode(split.leaderName);
         restartNodes(split.followerNames);
-        declareLost(split.followerNames.getFirst(), split.leaderName);
+        split.recoverWithDataLoss(split.followerNames.getFirst(), split.leaderName);
         restartNodes(cluster.listNodes("gateway"));
         split.writePage("w0");
-    }
-
-    private void declareLost(String calledName, String lostName) {
-        cluster.callNode(
-                calledName,
-                ControlMethods.RECOVER_LOST_NODE,
-                RecoverLostNodeRequest.newBuilder()
-                        .setNode(lostName)
-                        .setAcceptDataLoss(true)
-                        .build());
     }
 
     private List<String> listStoreNodes(int nodeIndex) {
