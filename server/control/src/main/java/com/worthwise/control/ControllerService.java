@@ -210,7 +210,8 @@ public final class ControllerService implements RoleService {
         @Override
         public RowFormat getRowFormat() {
             return new RowFormat(
-                    StoredFormat.CONTROLLER_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
+                    StoredFormat.CONTROLLER_ROWS,
+                    Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
         }
 
         @Override

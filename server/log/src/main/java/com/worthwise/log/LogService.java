@@ -72,7 +72,8 @@ public final class LogService implements RoleService {
             @Override
             public RowFormat getRowFormat() {
                 return new RowFormat(
-                        StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
+                        StoredFormat.LOG_ROWS,
+                        Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
             }
 
             @Override

@@ -10,19 +10,19 @@ import java.util.Locale;
  */
 public enum StoredFormat {
     /** The small files that {@code Disk.writeRecord} replaces, and their contents. */
-    RECORD_FILE(1, 3),
+    RECORD_FILE(1, 4),
 
     /** The segments of the write-ahead log, and the commands in them. */
-    WRITE_AHEAD_LOG(1, 3),
+    WRITE_AHEAD_LOG(1, 4),
 
     /** Blob files, and the references to them in rows. */
     BLOB_FILE(1, 1),
 
     /** The rows of a controller replica. */
-    CONTROLLER_ROWS(1, 3),
+    CONTROLLER_ROWS(1, 4),
 
     /** The rows of a partition replica. */
-    LOG_ROWS(1, 3),
+    LOG_ROWS(1, 4),
 
     /** The rows of a text replica. */
     TEXT_ROWS(1, 2),

@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 public final class Handshake {
     /** The version of all messages between nodes. A node speaks only this one. */
-    static final int PROTOCOL_VERSION = 3;
+    static final int PROTOCOL_VERSION = 4;
 
     static final int MAX_PAYLOAD_BYTES = 1024;
     static final int TIMEOUT_SECONDS = 10;
