@@ -11,30 +11,30 @@ release, and the later changes from `d3602df8` to `7ea0a46b`. It asks whether th
 | Test | Change | Verdict | Remedy |
 |---|---|---|---|
 | Promise check, `checkSourceVersions` | Accepts `stale_source_version` at an equal source version if the stored content differs | The old check was wrong for the repeat of a superseded write. The new one also accepts that code for a different operation that never applied, where the manual requires `source_version_conflict` | Require that an attempt of the same write got 200 or an unknown outcome |
-| `BulkClassificationTest` | Its sizes follow the threshold from 32 to 256 KiB. 100 concurrent puts of 64 KiB are no longer bulk | The old case asserted [a bug's cause](bug-edits-paced-as-an-import.md), and each branch is still covered. But no test shows that an import of such puts leaves other workspaces alone | A simulation of that import, which bounds another workspace's lag |
-| `DamagedRowRepairTest.refusesVersionedWritesUntilAnOverwritingRestore` | An overwriting restore repairs the row, instead of a versioned put | The old test asserted [the bug](bug-damaged-row-accepts-older-writes.md). But it showed that a source version without readers repairs nothing. The new incomplete restore lacks both, so it tests neither condition alone | One overwriting restore with only source versions, and one with only readers. The row must stay marked after each |
+| `BulkClassificationTest` | Its sizes follow the threshold from 32 to 256 KiB. 100 concurrent puts of 64 KiB are no longer bulk | The old case asserted [a bug's cause](bugs/edits-paced-as-an-import.md), and each branch is still covered. But no test shows that an import of such puts leaves other workspaces alone | A simulation of that import, which bounds another workspace's lag |
+| `DamagedRowRepairTest.refusesVersionedWritesUntilAnOverwritingRestore` | An overwriting restore repairs the row, instead of a versioned put | The old test asserted [the bug](bugs/damaged-row-accepts-older-writes.md). But it showed that a source version without readers repairs nothing. The new incomplete restore lacks both, so it tests neither condition alone | One overwriting restore with only source versions, and one with only readers. The row must stay marked after each |
 | `FakeCluster` | Every node has a history that survives its disk, instead of none | Founding now needs evidence, so the default had to change. But `seedsWithEmptyDisksJoinTheOtherVotersInsteadOfFoundingAgain`, `boundsTheHistoryAndCopiesItToAReplicaWithAnEmptyDisk` and `drainedSeedsThatReturnEmptyJoinTheExistingCluster` were right, and no longer cover a replaced machine | Also run them with `SeedHistory.NONE` on the emptied nodes |
 | `FailingInputTest.followerEmbedsWhileOnlyTheOwnerCannotUseTheEmbedder` | Now the 401 case of `DegradedEmbedderTest.followerEmbedsWhileEveryCallOfTheOwnerFails` | The old test was right. The limits are the same, but `countLateEdits` there checks that new pages have a vector, not that the freshness version follows edits of one page | Also compare the freshness version in that method |
 
 The first two remedies were applied. The new simulation, `OverloadSimulationTest.importOfSinglePutsDoesNotDelayAnotherWorkspace`, showed
-[a bug that is now fixed](bug-single-put-import-not-paced.md). Another reader (a model) applied the last three, and the tests passed without a change to the system.
+[a bug that is now fixed](bugs/single-put-import-not-paced.md). Another reader (a model) applied the last three, and the tests passed without a change to the system.
 
 ## The old test was wrong, and the new one is as strict
 
 | Test | Change | Why |
 |---|---|---|
 | `DocumentApiTest`, `BackpressureTest`, `LogModel` | The repeat of an undone write gets 409 instead of 200 | The released manual says so. A repeat that is still in effect must get its first version, as before |
-| `KeywordIndexSimulationTest` | 0 dropped candidates instead of 200 | The 200 were [the bug](bug-hidden-pages-displace-keyword-hits.md). The expected hits are the same |
-| `ListingApiTest` | A restored tombstone lacks a field whose source version directly follows the delete's | [Erasure requires it](bug-tombstone-keeps-title.md). The comparison is still exact |
+| `KeywordIndexSimulationTest` | 0 dropped candidates instead of 200 | The 200 were [the bug](bugs/hidden-pages-displace-keyword-hits.md). The expected hits are the same |
+| `ListingApiTest` | A restored tombstone lacks a field whose source version directly follows the delete's | [Erasure requires it](bugs/tombstone-keeps-title.md). The comparison is still exact |
 | `LogCorruptionTest.tableBlockThatNoReplicaCanReadCostsOnlyItsDocuments` | Removes the stores first | It expected a loss although a store had a copy. Its assertions are the same, and a new test has the old workload and allows no loss |
 | `UpgradeTest.checkNoReplicaWasRebuilt` | Allows the log line about postings of an earlier release | The released manual requires that rebuild after a change of the analysis. The older fixtures have no postings |
-| The same test | Repairs lost pages with an overwriting restore, and expects the refusal of a versioned put | [That put looks like a replay](bug-damaged-row-accepts-older-writes.md). The bound on losses and the final check are the same |
-| `SoleSeedGuardTest` | New nodes no longer let a seed found a cluster. Two cases start with evidence of a new cluster | The old case asserted [a bug's cause](bug-former-members-start-a-second-controller.md). The case of gateways alone is part of the first test. One assertion went with the parameter `founding` |
+| The same test | Repairs lost pages with an overwriting restore, and expects the refusal of a versioned put | [That put looks like a replay](bugs/damaged-row-accepts-older-writes.md). The bound on losses and the final check are the same |
+| `SoleSeedGuardTest` | New nodes no longer let a seed found a cluster. Two cases start with evidence of a new cluster | The old case asserted [a bug's cause](bugs/former-members-start-a-second-controller.md). The case of gateways alone is part of the first test. One assertion went with the parameter `founding` |
 | `ControllerServiceTest.rebuildsItsDirectoryInsteadOfPlacingAgainAfterLosingEveryDisk` | Resets the histories first | Empty seeds must not found a controller without the operator. The assertions are the same |
-| `TransferFaultTest.reopeningThatACopyMissedIsReported` | Runs without `--overwrite`, and expects the new message | With that option it asserted [the bug](bug-overwrite-keeps-pages-of-missed-deletion.md). It also checks that the page stays, and `overwriteAppliesAReopeningThatACopyMissed` has the old workload |
-| `LowDiskTest` | The erasure that names the disk follows a replacement, instead of a workspace deletion | The old failure was [the bug](bug-deletion-waits-behind-puts.md). The message and the free space are the same, and the old workload must now succeed |
-| `BackupTest` | The line of a deleted workspace has the deletion's version and time | [A restore needs them](bug-restored-deletion-reuses-version.md). The comparison is exact but for the 13 digits of the time |
-| `DamagedRowRepairTest.exportDoesNotListARestoredRowAsUnversioned` | Requires a record with `sources_lost` | The old assertion also passed if the export omitted the page. A new test checks that [a restore carries the mark](bug-backup-drops-lost-sources.md) |
+| `TransferFaultTest.reopeningThatACopyMissedIsReported` | Runs without `--overwrite`, and expects the new message | With that option it asserted [the bug](bugs/overwrite-keeps-pages-of-missed-deletion.md). It also checks that the page stays, and `overwriteAppliesAReopeningThatACopyMissed` has the old workload |
+| `LowDiskTest` | The erasure that names the disk follows a replacement, instead of a workspace deletion | The old failure was [the bug](bugs/deletion-waits-behind-puts.md). The message and the free space are the same, and the old workload must now succeed |
+| `BackupTest` | The line of a deleted workspace has the deletion's version and time | [A restore needs them](bugs/restored-deletion-reuses-version.md). The comparison is exact but for the 13 digits of the time |
+| `DamagedRowRepairTest.exportDoesNotListARestoredRowAsUnversioned` | Requires a record with `sources_lost` | The old assertion also passed if the export omitted the page. A new test checks that [a restore carries the mark](bugs/backup-drops-lost-sources.md) |
 
 ## Stricter
 
@@ -79,13 +79,13 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 
 | Test | Change | Verdict | Remedy |
 |---|---|---|---|
-| `ClusterFaultTest.servesNoStaleHitFromStoresThatAreCutOffFromTheLog` | Over 100 answered searches, with one complete and one partial, instead of over 20 complete ones | The old count included [wrongly complete responses](bug-lagging-store-drops-a-hit-silently.md). Every hit is still checked. But only a complete response is checked for missing hits, so it was weaker | The cut-off repeats, up to four times, until over 20 were complete. It took two, with 16 and 7. The hits are checked before the counts, so that the mutation `version-check` fails on a stale hit |
+| `ClusterFaultTest.servesNoStaleHitFromStoresThatAreCutOffFromTheLog` | Over 100 answered searches, with one complete and one partial, instead of over 20 complete ones | The old count included [wrongly complete responses](bugs/lagging-store-drops-a-hit-silently.md). Every hit is still checked. But only a complete response is checked for missing hits, so it was weaker | The cut-off repeats, up to four times, until over 20 were complete. It took two, with 16 and 7. The hits are checked before the counts, so that the mutation `version-check` fails on a stale hit |
 | `RecoveryAfterMissedSplitTest.secondRecoveryOfAnOverlappingParent*` | New. It restarts the nodes cleanly before it kills them | It fails without its fix. It also fails without that restart: the child then reports epoch 9 from a database that lacks the first recovery, and the parent takes its range. That needs a setup that counts this recovery in both epochs, which `e4d6857` does not. So the restart is justified, and the rest is [a lead](open-leads.md) | It also checks searches and the number of partitions |
 | `SearchTest.largeWorkspacesDoNotEvict*` | Both were marked as expected to fail, for one bound each | Weaker than in the release, because the mark also disabled every other assertion. A bisection found `5259ea50` | A fix of the cache removed both marks |
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersResidualPlanes` | With that fix, 1 to 4 plane loads instead of 2 to 4, and a bound on the full codes that a search of each workspace scores | The lower bound was wrong: planes that are never lost need no second load. The new bound checks the planes of each workspace directly, which two loads did not prove. The seed and the workload are the same | None |
 | `SlowTenantSimulationTest`, `ImportFailureTest`, `TransferFaultTest` | Three cases are no longer expected to fail | Stricter: the same workloads, and one more assertion | None |
 | `PipeSpoolTest` | Unchanged when `PipeSpool` gained the check of a prefix | As strict, but it did not cover the new methods | Cases without a directory, and an assertion on `isCopyComplete` |
-| `ConditionalFailoverTest` | Runs three commands against a silent and an answering server, instead of requiring an attempt timeout below 15 s | The old test, which was expected to fail, prescribed a fix that brings back [another bug](bug-slow-conditional-write-is-abandoned.md). The new one checks the outcome with the default timeouts, and that each write keeps its condition | None |
+| `ConditionalFailoverTest` | Runs three commands against a silent and an answering server, instead of requiring an attempt timeout below 15 s | The old test, which was expected to fail, prescribed a fix that brings back [another bug](bugs/slow-conditional-write-is-abandoned.md). The new one checks the outcome with the default timeouts, and that each write keeps its condition | None |
 | `ImportFailureTest.staleReadersNeither*`, `TransferFaultTest.readersOfAStaleLine*` | A line gained `field_sources`, without which it is now resent as a put and not as a patch | As strict: the assertions are the same, and the former inputs run in `tombstoneKeepsTheReaders*` and in the case `put` | None |
 | `SeedReplacementTest` | The replaced machine gets its copy of the secret in another directory, instead of under another name | The case needs a node without a history file, and a renamed secret no longer hides that file. The assertions are the same | None |
 | `SalvagedWritesTest`, `RecoveryAfterMissedSplitTest` | Their helpers apply the operations as the leader encoded them, and read the membership's index instead of assuming 1 | Equivalent, with added cases | None |
@@ -96,11 +96,11 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 
 ## With the prediction of conditions
 
-`SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bug-refused-write-removes-readers.md), and so contradicted
+`SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bugs/refused-write-removes-readers.md), and so contradicted
 `conditionalDeleteAfterAConcurrentRefusedWriteIsKept`. An expired proposal now precedes its writes. The writes and the assertions are the same.
 A second reader (a model) found it as strict. It now stands for entries without a recorded result, such as those of earlier releases.
 
 ## With the report of a failing embedder
 
-`EmbedderOutageDetectorTest` got one pending chunk in every case, because [status 500 now counts only with one](bug-rejected-chunk-reports-embedder-outage.md). A second reader (a model) found
+`EmbedderOutageDetectorTest` got one pending chunk in every case, because [status 500 now counts only with one](bugs/rejected-chunk-reports-embedder-outage.md). A second reader (a model) found
 the cases with 429 less strict for it. As it proposed, only the cases with 500 have that chunk now.

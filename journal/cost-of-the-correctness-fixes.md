@@ -40,7 +40,7 @@ The last comparison, with `a61104db`, had no error or wrong answer either. The h
 | From acknowledged to searchable, p99 in ms | 296 (288 to 314) | 316 (314 to 318) |
 
 On one node of 512 MiB with 128 partitions and fsyncs of 20 ms, `0a569b7f` acknowledged a third as many writes as `e4d6857`. That was one run each on a busy machine, and its cause is unknown.
-The [repeated flush](bug-flush-returns-before-rows-are-durable.md) is probably not it: in one more pair of runs, the code before that fix acknowledged fewer writes than the code after it.
+The [repeated flush](bugs/flush-returns-before-rows-are-durable.md) is probably not it: in one more pair of runs, the code before that fix acknowledged fewer writes than the code after it.
 
 ## Availability
 

@@ -14,17 +14,17 @@ made by reading. Only the rows that name a test or an entry were also run.
 
 | Place | What was lost | Proof now | See |
 |---|---|---|---|
-| `PartitionState.applyChange` | The child's rows, if an empty child had a record | This disk has the child's first state, or the child has committed an entry | [entry](bug-split-child-created-empty.md) |
-| `StateCopy.writeBatch`, `CatchUp.handleSnapshot` | The child's rows and the unapplied split | The source's child has committed an entry | [entry](bug-split-skipped-by-state-copy.md) |
+| `PartitionState.applyChange` | The child's rows, if an empty child had a record | This disk has the child's first state, or the child has committed an entry | [entry](bugs/split-child-created-empty.md) |
+| `StateCopy.writeBatch`, `CatchUp.handleSnapshot` | The child's rows and the unapplied split | The source's child has committed an entry | [entry](bugs/split-skipped-by-state-copy.md) |
 | `ReplicaSet.deleteReplica` of a parent | The same, after a repair | The same: the learner needs a copy | `repairDoesNotDeleteAParentWhoseChildIsOnOneDisk` |
 | A copy from a damaged database | The same. The first fix read the splits from the replacement, which is empty | The splits are read from the damaged database too | `damagedParentIsNotCopiedWhileItsChildIsOnOneDisk` |
 | `ReplicaSet.createChildReplica` | A child's database whose two records were corrupt | It is kept as a damaged one | No test |
 | `ReplicaSet.rebuildReplica` | The database, before any copy | Kept until the replacement serves, knows a leader and is flushed | [entry](log-repair.md) |
 | `ReplicaSet.createEmptyReplica` | The database of a replica with a corrupt record | The record has a spare. Without both, the database is kept as a damaged one | `DiskFaultTest` |
-| `SegmentDirectory.replaySegments` | Every entry after a damaged frame, and the checkpoint | Later entries are stored until the gap is filled, and the database stores its checkpoint | [entry](bug-damaged-wal-entry-cuts-log.md) |
-| `recover --lost-node` | It told the operator to empty the only copies | It refuses while a partition has no reachable replica | [entry](bug-recovery-overlooks-unreachable-partition.md) |
+| `SegmentDirectory.replaySegments` | Every entry after a damaged frame, and the checkpoint | Later entries are stored until the gap is filled, and the database stores its checkpoint | [entry](bugs/damaged-wal-entry-cuts-log.md) |
+| `recover --lost-node` | It told the operator to empty the only copies | It refuses while a partition has no reachable replica | [entry](bugs/recovery-overlooks-unreachable-partition.md) |
 
-One deletion was missing: that of a [database without a record](bug-database-without-record.md).
+One deletion was missing: that of a [database without a record](bugs/database-without-record.md).
 
 Correcting a flipped bit from the frame's CRC-32C was rejected. For other damage to a frame of 1 MiB it would find a
 wrong correction once in 500 times.
@@ -74,4 +74,4 @@ The log rebuilds any store, so these need no majority. They must only never leav
 | Vector: `ExtentMigration` | The tables of format version 1 | The old vectors go with the migration's last batch, and samples are derived from them |
 | `CodebookStore`, `KeywordTable`, `DiskDirectory` | Codebooks and postings | They are derived from the replica's own rows |
 
-The audit also found [two copies that skipped the check of a split](bug-copies-that-skip-the-split-check.md).
+The audit also found [two copies that skipped the check of a split](bugs/copies-that-skip-the-split-check.md).

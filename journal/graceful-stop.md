@@ -14,4 +14,4 @@ nor an answer. A gateway may not resend such a write.
 With `GOAWAY` the unchanged test passed: 1,729 iterations of put, patch and get across three restarts, on a busy machine.
 
 HTTP/1.1 has no such frame. A gateway marks its responses `Connection: close` for a second or more. Closing the idle connections after that
-left a request that crossed the close with an unknown outcome, so [they get a 503 first](bug-restart-closes-idle-connections.md).
+left a request that crossed the close with an unknown outcome, so [they get a 503 first](bugs/restart-closes-idle-connections.md).

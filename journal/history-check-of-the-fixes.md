@@ -35,7 +35,7 @@ On `3a5d5623` it could not decide 550 repeated embeddings near faults and 20 val
 ## After the last fix
 
 Another independent tester (a model) extended that recorder with exactly predicted request sequences, restored deletions, lost responses and faults during splits. Its checker detects
-23 of 23 planted violations. On `ab6e4127`, three clusters had no violation in 147,438 operations and 85 faults, while an aimed script found [a bug](bug-restored-deletion-breaks-resend-bound.md).
+23 of 23 planted violations. On `ab6e4127`, three clusters had no violation in 147,438 operations and 85 faults, while an aimed script found [a bug](bugs/restored-deletion-breaks-resend-bound.md).
 
 A developer (a model) ran the tester's script unchanged on `f08ded34`, with five nodes for 180 s: **20,544 operations, 61,378 hits, 50 faults and no violation.**
 It noted 42 repeated embeddings and one `lag_ms` that was too high. It covers no overload, client library, upgrade, recovery, TLS or power loss.

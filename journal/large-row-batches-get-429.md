@@ -1,6 +1,6 @@
 # Why deletes and patches of very large rows can get 429
 
-[Bounding the rows of an entry](bug-small-writes-of-large-rows-stall-partition.md) added a case to the refusals of deletes and patches: what remains of a batch
+[Bounding the rows of an entry](bugs/small-writes-of-large-rows-stall-partition.md) added a case to the refusals of deletes and patches: what remains of a batch
 at `gateway.write_timeout`. A review (by a model) asked whether those operations could wait instead.
 
 One batch had 5,000 patches of a page with 1 MB of readers, on three real nodes, with the clients' timeout of 30 s. Its key was revoked after 2 s. One run each:

@@ -16,20 +16,20 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bug-store-reset-erases-only-text.md).
-- If a restarting embedder answers 404, a [trial](bug-refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
+- If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
+- If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
 - `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
   replicas on 3 cores of an overloaded machine, the reported lag had a p99 of 21 s, and once reached 107 s after faults. On a quiet machine the p99 was 2.2 s,
   with and without commits. `GET W` does not include that lag.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable. By reading, that is the
-  [intended wait](bug-io-errors-delete-last-text-copy.md), and the node logs its cause.
+  [intended wait](bugs/io-errors-delete-last-text-copy.md), and the node logs its cause.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
 - With 32 pages of 5,000 chunks, searches with `max_hits_per_document=1` took 1.5 to 8.5 s on a loaded machine, and 0.1 s without it.
-- After an embedder's length limit was lowered, the [wait of 30 minutes](bug-lasting-overload-divides-chunks.md) sent 403,000 failing calls for 300 pages, and short edits of that workspace lagged by 45 s or more. That was one run.
+- After an embedder's length limit was lowered, the [wait of 30 minutes](bugs/lasting-overload-divides-chunks.md) sent 403,000 failing calls for 300 pages, and short edits of that workspace lagged by 45 s or more. That was one run.
 - With eight refused pages and refused probes, one run of three had embedded only 6 of 30 other pages after 600 s.
 
 ## Clients and gateway
@@ -37,7 +37,7 @@ been shown are in the [README](../README.md#known-issues).
 - `import` reads a self-extracting zip as JSON Lines, and one damaged name length prints "cannot read the zip archive: null". Both exit with 1.
 - By reading, `CandidateJoin.readRows` adds up the reservations of its retries, so a search may get 413 below 60 MiB.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
-- The JDK's `HttpClient` may discard the [503 of a stopping gateway](bug-restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
+- The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 - `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
   140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.
 

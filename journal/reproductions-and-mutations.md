@@ -9,9 +9,9 @@ All ran on `f08ded34`. **62 pass.** Three fail as written, and copies that still
 
 | Script | Why it fails |
 |---|---|
-| [A WAL entry that is damaged on two disks](bug-damaged-wal-entry-cuts-log.md) | It waits for a put, which is refused until an operator accepts the loss of that entry |
-| [An import's resend after a reopening](bug-import-resend-applies-twice.md) | It delays the first request, which no longer has the page |
-| [A revocation during a gateway's pause](bug-revoked-key-accepted.md) | It requires 200 while the gateway is paused, and gets 504 |
+| [A WAL entry that is damaged on two disks](bugs/damaged-wal-entry-cuts-log.md) | It waits for a put, which is refused until an operator accepts the loss of that entry |
+| [An import's resend after a reopening](bugs/import-resend-applies-twice.md) | It delays the first request, which no longer has the page |
+| [A revocation during a gateway's pause](bugs/revoked-key-accepted.md) | It requires 200 while the gateway is paused, and gets 504 |
 
 Some scripts time a fault by a file name or a log line. For the 62 we read the verdict, and did not check that each fault still meets its moment.
 One more script, about the default delay of erasure, needs `faketime` and was not run.

@@ -8,18 +8,18 @@ timeout constants. The [deletion audit](deletion-audit.md) covers deletions.
 
 | Decision | Rested on | Now |
 |---|---|---|
-| A partition's replica passes the restart rule | Empty reports of the voters that its own disk names | It [waits for the directory's membership](bug-restart-rule-accepts-former-members.md), and names its members |
+| A partition's replica passes the restart rule | Empty reports of the voters that its own disk names | It [waits for the directory's membership](bugs/restart-rule-accepts-former-members.md), and names its members |
 | A controller replica passes it | The same | It waits for any membership from a heartbeat, and for a second disk |
 | It skips a silent voter | 2 s | Unchanged. Five voters, a seal, a fence or a new child prove it safe. The delay proves nothing |
-| A new controller leader takes a partition's members | The first heartbeat | The [recorded position](bug-controller-revives-former-membership.md), which never goes back |
+| A new controller leader takes a partition's members | The first heartbeat | The [recorded position](bugs/controller-revives-former-membership.md), which never goes back |
 | A node recreates an assigned replica | No record of its removal | Unchanged, but assignments no longer go back, and the replica starts under the restart rule |
 | A node creates an empty child of a split | 10 s without the parent's split | Unchanged, but the parent now fills that child |
-| The only seed founds a cluster | 1 s of silence | [Positive evidence](bug-emptied-seed-founds-second-cluster.md), or it waits and names the remedy |
+| The only seed founds a cluster | 1 s of silence | [Positive evidence](bugs/emptied-seed-founds-second-cluster.md), or it waits and names the remedy |
 | A sole voter starts | 1 s of silence | A partition has the directory, and the controller has the seed's growth file |
 | A new partition is founded | Empty reports of all initial members | Unchanged. Only the initial placement gives that right, and the directory forbids it after a move |
-| Recovery finds the lost node's groups | The nodes that answer | [The directory too](bug-recovery-overlooks-unreachable-partition.md), and the controller's leader checks again |
-| Recovery counts a log as intact | It was not empty at this start | A [stored lost position](bug-interrupted-copy-counts-as-intact.md) |
-| Recovery continues from half of the voters | They know no later membership | [A majority](bug-recovery-trusts-half-of-the-voters.md) |
+| Recovery finds the lost node's groups | The nodes that answer | [The directory too](bugs/recovery-overlooks-unreachable-partition.md), and the controller's leader checks again |
+| Recovery counts a log as intact | It was not empty at this start | A [stored lost position](bugs/interrupted-copy-counts-as-intact.md) |
+| Recovery continues from half of the voters | They know no later membership | [A majority](bugs/recovery-trusts-half-of-the-voters.md) |
 | The WAL ends here | A bad checksum | A lost position, for which the group waits |
 
 ## What still rests on silence
