@@ -21,6 +21,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.MemoryGovernor;
@@ -153,7 +154,8 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public RowFormat getRowFormat() {
         return new RowFormat(
-                StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(search.codec(), MIGRATION_BATCH_BYTES)));
+                StoredFormat.VECTOR_ROWS,
+                Map.of(1, new ExtentMigration(search.codec(), MIGRATION_BATCH_BYTES), 2, RowMigration.COMPATIBLE));
     }
 
     @Override

@@ -16,6 +16,7 @@ import com.worthwise.runtime.ThreadEventLoop;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
@@ -71,7 +72,8 @@ public final class SearchBenchmark {
         database = new ExtentDatabase(
                 new ExtentContext(
                         disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, Integer.MAX_VALUE, metrics),
-                new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(codec, 1))),
+                new RowFormat(
+                        StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(codec, 1), 2, RowMigration.COMPATIBLE)),
                 "replica",
                 List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }

@@ -34,7 +34,7 @@ public enum StoredFormat {
     METADATA_ROWS(1, 2),
 
     /** The rows of a vector replica. */
-    VECTOR_ROWS(1, 2),
+    VECTOR_ROWS(1, 3),
     /** The segment files of a vector replica. */
     VECTOR_SEGMENT(1, 1);
 

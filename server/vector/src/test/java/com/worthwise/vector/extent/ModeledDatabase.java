@@ -12,6 +12,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;
@@ -77,7 +78,8 @@ final class ModeledDatabase {
     ModeledDatabase(ExtentContext context, String path) {
         this.context = context;
         metrics = context.metrics;
-        RowFormat format = new RowFormat(StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000)));
+        RowFormat format = new RowFormat(
+                StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000), 2, RowMigration.COMPATIBLE));
         database = new ExtentDatabase(context, format, path, List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }
 
