@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.worthwise</groupId>
-      <artifactId>worthwise-runtime</artifactId>
+      <artifactId>worthwise-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

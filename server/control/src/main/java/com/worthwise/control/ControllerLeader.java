@@ -26,6 +26,7 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostNodeNotice;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RegisterNodeRequest;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The controller during one term of leadership: it answers requests, and plans four times a second. */
@@ -218,6 +220,15 @@ final class ControllerLeader {
             registry.removeNode(node.getAddress());
             return Empty.getDefaultInstance();
         });
+    }
+
+    CompletableFuture<ModelRecord> resolveModel(ModelRecord model) {
+        ModelRecord stored = context.state.findModel(model);
+        if (stored != null || model.getReferenceVectorCount() == 0) {
+            return CompletableFuture.completedFuture(stored == null ? model : stored);
+        }
+        return context.proposeCommand(ControllerCommand.newBuilder().setModel(model))
+                .thenApply(_ -> Objects.requireNonNull(context.state.findModel(model)));
     }
 
     CompletableFuture<ApiKeyList> listApiKeys() {

@@ -11,6 +11,7 @@ import com.worthwise.control.message.StateCopy;
 import com.worthwise.control.message.StateRow;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.GroupMembership;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.routing.PartitionIndex;
 import com.worthwise.runtime.disk.Database;
@@ -55,6 +56,7 @@ final class ControllerState {
     private final Map<Long, PlannedPartition> plannedPartitions = new ConcurrentSkipListMap<>();
     private final Map<String, OperationRecord> operations = new ConcurrentSkipListMap<>();
     private final Map<String, ApiKey> apiKeys = new ConcurrentSkipListMap<>();
+    private final Map<String, ModelRecord> models = new ConcurrentSkipListMap<>();
     private final EpochTable epochs = new EpochTable();
     private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
 
@@ -197,6 +199,16 @@ final class ControllerState {
         return apiKeys.values();
     }
 
+    /** Returns the record with the model and dimensions of {@code model}. */
+    @Nullable
+    ModelRecord findModel(ModelRecord model) {
+        return models.get(getModelKey(model));
+    }
+
+    private static String getModelKey(ModelRecord model) {
+        return model.getDimensions() + "/" + model.getModel();
+    }
+
     /** Applies {@code command} in one write batch, and returns the first ID that it allocated. */
     long applyCommand(long index, ControllerCommand command) {
         WriteBatch batch = new WriteBatch();
@@ -217,6 +229,9 @@ final class ControllerState {
         }
         applyOperation(batch, index, command);
         epochs.applyCommand(command, row -> putRow(batch, row));
+        if (command.hasModel() && findModel(command.getModel()) == null) {
+            putRow(batch, StateRow.newBuilder().setModel(command.getModel()));
+        }
         if (command.hasApiKey()) {
             ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
             boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
@@ -344,6 +359,7 @@ final class ControllerState {
             case PLANNED_PARTITION ->
                 plannedPartitions.put(row.getPlannedPartition().getPartitionId(), row.getPlannedPartition());
             case OPERATION -> operations.put(row.getOperation().getStatus().getOperationId(), row.getOperation());
+            case MODEL -> models.put(getModelKey(row.getModel()), row.getModel());
             case API_KEY -> apiKeys.put(row.getApiKey().getKeyId(), row.getApiKey());
             case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
             case ROW_NOT_SET -> throw new IllegalStateException("a row of the controller state has no content");
@@ -358,6 +374,7 @@ final class ControllerState {
             case PARTITION -> Long.toString(row.getPartition().getLocation().getPartitionId());
             case PLANNED_PARTITION -> Long.toString(row.getPlannedPartition().getPartitionId());
             case OPERATION -> row.getOperation().getStatus().getOperationId();
+            case MODEL -> getModelKey(row.getModel());
             case API_KEY -> row.getApiKey().getKeyId();
         };
         return (row.getRowCase().getNumber() + "/" + id).getBytes(StandardCharsets.UTF_8);

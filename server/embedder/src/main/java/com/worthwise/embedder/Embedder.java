@@ -16,6 +16,11 @@ public interface Embedder {
      */
     CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts);
 
+    /** Returns true if the server is known to truncate {@code text}, so {@link #embedTexts} would refuse it as too long. */
+    default boolean exceedsInputLimit(ByteString text) {
+        return false;
+    }
+
     String getModel();
 
     int getDimensions();

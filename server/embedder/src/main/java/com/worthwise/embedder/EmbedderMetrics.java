@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 /** The meters of one embedder client, tagged with its pool: {@code documents} or {@code queries}. */
 final class EmbedderMetrics {
     private final Counter inputs;
+    private final Counter checkInputs;
     private final Timer requests;
     private final List<Counter> failuresByKind;
     private volatile Duration retryDelay = Duration.ZERO;
@@ -22,6 +23,10 @@ final class EmbedderMetrics {
     EmbedderMetrics(MeterRegistry registry, String pool) {
         inputs = Counter.builder("worthwise.embedder.inputs")
                 .description("Texts embedded")
+                .tag("pool", pool)
+                .register(registry);
+        checkInputs = Counter.builder("worthwise.embedder.check.inputs")
+                .description("Texts sent to check the model and its input limit")
                 .tag("pool", pool)
                 .register(registry);
         requests = Timer.builder("worthwise.embedder.requests")
@@ -45,6 +50,10 @@ final class EmbedderMetrics {
         retryDelay = Duration.ZERO;
         inputs.increment(inputCount);
         requests.record(latencyNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void recordCheckInputs(int inputCount) {
+        checkInputs.increment(inputCount);
     }
 
     void recordFailure(EmbeddingException failure) {

@@ -1,7 +1,9 @@
 package com.worthwise.embedder;
 
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.Locale;
 
 /** Settings of the embedding model and of the client that calls it. */
 public final class EmbedderSettings {
-    public static final int MAX_DIMENSIONS = 3072;
+    public static final int MAX_DIMENSIONS = 8192;
 
     public static final Setting<String> DOCUMENT_URL = declareUrl(
             "embedder.document_url",
@@ -25,6 +27,17 @@ public final class EmbedderSettings {
             false,
             "Send embedder.dimensions in each request, to shorten the vectors of a model that supports it."
                     + " Other models refuse the parameter.");
+    public static final Setting<String> ENCODING_FORMAT = new Setting<>(
+            "embedder.encoding_format",
+            "base64",
+            "base64, float or none",
+            "The encoding_format of each request. none omits the parameter, for a server that refuses it.",
+            text -> {
+                if (!text.matches("base64|float|none")) {
+                    throw new IllegalArgumentException("not an encoding format");
+                }
+                return text;
+            });
     public static final Setting<String> API_KEY_FILE = Setting.ofString(
             "embedder.api_key_file", "", "File that holds the key of the embedder. If empty, none is sent.");
 
@@ -58,6 +71,7 @@ public final class EmbedderSettings {
             MODEL,
             DIMENSIONS,
             SEND_DIMENSIONS,
+            ENCODING_FORMAT,
             API_KEY_FILE,
             API_KEY_HEADER,
             MAX_BATCH_INPUTS,
@@ -68,6 +82,16 @@ public final class EmbedderSettings {
             QUERY_PREFIX);
 
     private EmbedderSettings() {}
+
+    /** Returns the part of the model's identity that {@code settings} determine. It has no reference vector. */
+    public static ModelRecord describeModel(Settings settings) {
+        return ModelRecord.newBuilder()
+                .setModel(settings.get(MODEL))
+                .setDimensions(settings.get(DIMENSIONS))
+                .setDocumentPrefix(settings.get(DOCUMENT_PREFIX))
+                .setQueryPrefix(settings.get(QUERY_PREFIX))
+                .build();
+    }
 
     private static Setting<String> declareUrl(String key, String description) {
         return new Setting<>(key, "", "an http or https URL whose path ends in /embeddings", description, text -> {

@@ -22,11 +22,13 @@ public final class EmbeddingException extends RuntimeException {
         /** The request exceeds a size limit or the whole token rate limit, so only a smaller one can succeed. */
         REQUEST_TOO_LARGE,
         /** A wrong URL, key, model or dimension count, or an exhausted quota: alert, keep the work and retry slowly. */
-        CONFIGURATION;
+        CONFIGURATION,
+        /** The server's model, or a prefix, is not that of the stored vectors: keep the work and blame no input. */
+        MODEL_MISMATCH;
 
         /** Returns true if the same call may keep failing while calls with other inputs succeed. */
         public boolean dependsOnInput() {
-            return this != RETRYABLE && this != CONFIGURATION;
+            return this != RETRYABLE && this != CONFIGURATION && this != MODEL_MISMATCH;
         }
     }
 

@@ -15,30 +15,32 @@ final class EmbeddingRequestEncoder {
 
     private final String model;
     private final @Nullable Integer requestedDimensions;
-    private final ByteString prefix;
+    private final String encodingFormat;
 
-    EmbeddingRequestEncoder(String model, @Nullable Integer requestedDimensions, String prefix) {
+    EmbeddingRequestEncoder(String model, @Nullable Integer requestedDimensions, String encodingFormat) {
         this.model = model;
         this.requestedDimensions = requestedDimensions;
-        this.prefix = ByteString.copyFromUtf8(prefix.isEmpty() ? "" : prefix + " ");
+        this.encodingFormat = encodingFormat;
     }
 
     byte[] encodeRequest(List<ByteString> texts) {
         int estimatedSize = 128;
         for (ByteString text : texts) {
-            estimatedSize += prefix.size() + text.size() + 32;
+            estimatedSize += text.size() + 32;
         }
         ByteArrayOutputStream body = new ByteArrayOutputStream(estimatedSize);
         try (JsonGenerator json = JSON.createGenerator(body)) {
             json.writeStartObject();
             json.writeStringField("model", model);
-            json.writeStringField("encoding_format", "base64");
+            if (!encodingFormat.equals("none")) {
+                json.writeStringField("encoding_format", encodingFormat);
+            }
             if (requestedDimensions != null) {
                 json.writeNumberField("dimensions", requestedDimensions);
             }
             json.writeArrayFieldStart("input");
             for (ByteString text : texts) {
-                byte[] input = prefix.concat(text).toByteArray();
+                byte[] input = text.toByteArray();
                 json.writeUTF8String(input, 0, input.length);
             }
             json.writeEndArray();

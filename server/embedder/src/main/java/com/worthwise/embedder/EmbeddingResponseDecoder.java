@@ -6,8 +6,11 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.worthwise.embedder.EmbeddingException.Kind;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and validates the body of a successful embeddings response, with base64 or numeric vectors. */
@@ -17,21 +20,29 @@ final class EmbeddingResponseDecoder {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
+    // The name of the model appears in logs, errors and the status.
+    private static final int MAX_MODEL_LENGTH = 200;
+    private static final Pattern UNPRINTABLE = Pattern.compile("\\P{Print}");
+
     private final Base64Vectors body;
     private final JsonParser parser;
     private final int dimensions;
-    private final float[][] vectors;
-    private int itemCount;
+    private final int inputCount;
+    private final List<Item> items = new ArrayList<>();
+    private String model = "";
+
+    @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
+    private record Item(@Nullable Integer index, float[] vector) {}
 
     private EmbeddingResponseDecoder(Base64Vectors body, JsonParser parser, int inputCount, int dimensions) {
         this.body = body;
         this.parser = parser;
         this.dimensions = dimensions;
-        this.vectors = new float[inputCount][];
+        this.inputCount = inputCount;
     }
 
     /** Returns {@code inputCount} unit vectors in the order of their {@code index}, or throws EmbeddingException. */
-    static List<float[]> decodeVectors(byte[] body, int inputCount, int dimensions) {
+    static EmbeddingResponse decodeResponse(byte[] body, int inputCount, int dimensions) {
         Base64Vectors extracted = Base64Vectors.extractVectors(body, dimensions);
         try (JsonParser parser = JSON.createParser(extracted.json())) {
             return new EmbeddingResponseDecoder(extracted, parser, inputCount, dimensions).readResponse();
@@ -41,7 +52,7 @@ final class EmbeddingResponseDecoder {
         }
     }
 
-    private List<float[]> readResponse() throws IOException {
+    private EmbeddingResponse readResponse() throws IOException {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw createMalformedFailure("it is not a JSON object");
         }
@@ -50,12 +61,32 @@ final class EmbeddingResponseDecoder {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     readItem();
                 }
+            } else if (field.equals("model") && parser.currentToken() == JsonToken.VALUE_STRING) {
+                String name = parser.getText();
+                model = UNPRINTABLE
+                        .matcher(name.substring(0, Math.min(name.length(), MAX_MODEL_LENGTH)))
+                        .replaceAll("?");
             } else {
                 parser.skipChildren();
             }
         }
-        if (itemCount != vectors.length) {
-            throw createMalformedFailure("it has " + itemCount + " vectors for " + vectors.length + " inputs");
+        if (items.size() != inputCount) {
+            throw createMalformedFailure("it has " + items.size() + " vectors for " + inputCount + " inputs");
+        }
+        return new EmbeddingResponse(model, orderVectors());
+    }
+
+    /** Without any index, the items are in input order. Beside others, an absent index is 0, which some servers omit. */
+    private List<float[]> orderVectors() {
+        boolean hasIndexes = items.stream().anyMatch(item -> item.index != null);
+        float[][] vectors = new float[inputCount][];
+        for (int position = 0; position < inputCount; position++) {
+            Item item = items.get(position);
+            int index = hasIndexes ? Objects.requireNonNullElse(item.index, 0) : position;
+            if (index < 0 || index >= inputCount || vectors[index] != null) {
+                throw createMalformedFailure("index=" + index + " is repeated or outside 0.." + (inputCount - 1));
+            }
+            vectors[index] = item.vector;
         }
         return Arrays.asList(vectors);
     }
@@ -64,12 +95,11 @@ final class EmbeddingResponseDecoder {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw createMalformedFailure("an element of data is not an object");
         }
-        // Servers that omit default values leave out index 0. If every index is absent, the second is a duplicate.
-        int index = 0;
+        Integer index = null;
         float @Nullable [] vector = null;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             JsonToken token = parser.nextToken();
-            if (field.equals("index")) {
+            if (field.equals("index") && token != JsonToken.VALUE_NULL) {
                 index = parser.getIntValue();
             } else if (field.equals("embedding") && token == JsonToken.VALUE_STRING) {
                 vector = readBase64Vector();
@@ -79,15 +109,12 @@ final class EmbeddingResponseDecoder {
                 parser.skipChildren();
             }
         }
-        if (index < 0 || index >= vectors.length || vectors[index] != null) {
-            throw createMalformedFailure("index=" + index + " is repeated or outside 0.." + (vectors.length - 1));
-        }
+        int reportedIndex = Objects.requireNonNullElse(index, items.size());
         if (vector == null) {
-            throw new EmbeddingException(Kind.INPUT, "embedder returned no vector for index=" + index);
+            throw new EmbeddingException(Kind.INPUT, "embedder returned no vector for index=" + reportedIndex);
         }
-        normalizeVector(vector, index);
-        vectors[index] = vector;
-        itemCount++;
+        normalizeVector(vector, reportedIndex);
+        items.add(new Item(index, vector));
     }
 
     private float[] readBase64Vector() throws IOException {

@@ -3,6 +3,7 @@ package com.worthwise.embedder;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException.Kind;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpClient;
@@ -17,8 +18,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * methods throw {@link IllegalArgumentException} if no URL is set or the key file is unusable.
  */
 public final class OpenAiEmbedder implements Embedder {
+    private static final Duration MODEL_LOAD_TIMEOUT = Duration.ofMinutes(5);
+
+    private final AtomicBoolean hasLoadRequest = new AtomicBoolean();
+    private final EventLoop timer;
+    private final ByteString prefix;
     private final HttpClient httpClient;
     private final Clock clock;
     private final EmbedderMetrics metrics;
@@ -62,7 +70,11 @@ public final class OpenAiEmbedder implements Embedder {
         this.maxBatchInputs = settings.get(EmbedderSettings.MAX_BATCH_INPUTS);
         this.maxBatchBytes = settings.get(EmbedderSettings.MAX_BATCH_BYTES);
         this.requestEncoder = new EmbeddingRequestEncoder(
-                model, settings.get(EmbedderSettings.SEND_DIMENSIONS) ? dimensions : null, settings.get(prefix));
+                model,
+                settings.get(EmbedderSettings.SEND_DIMENSIONS) ? dimensions : null,
+                settings.get(EmbedderSettings.ENCODING_FORMAT));
+        this.prefix = ByteString.copyFromUtf8(settings.get(prefix).isEmpty() ? "" : settings.get(prefix) + " ");
+        this.timer = environment.getTimer();
         this.clock = environment.getClock();
         this.metrics = new EmbedderMetrics(environment.getMeterRegistry(), pool);
         this.httpClient = createHttpClient.apply(endpoint);
@@ -91,7 +103,24 @@ public final class OpenAiEmbedder implements Embedder {
 
     @Override
     public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
-        int inputCount = texts.size();
+        return embedInputs(texts, List.of()).thenApply(EmbeddingResponse::vectors);
+    }
+
+    /** Returns the input that the server gets for {@code text}. */
+    public ByteString addPrefix(ByteString text) {
+        return prefix.concat(text);
+    }
+
+    /**
+     * Embeds {@code texts} with the prefix, followed by {@code checkInputs} as they are. A request without texts counts
+     * neither as a success nor as a failure in the metrics.
+     */
+    public CompletableFuture<EmbeddingResponse> embedInputs(List<ByteString> texts, List<ByteString> checkInputs) {
+        List<ByteString> inputs = new ArrayList<>(texts.size() + checkInputs.size());
+        texts.forEach(text -> inputs.add(addPrefix(text)));
+        inputs.addAll(checkInputs);
+        int textCount = texts.size();
+        int inputCount = inputs.size();
         if (inputCount < 1 || inputCount > maxBatchInputs) {
             throw new IllegalArgumentException("inputCount=" + inputCount + " is outside 1.." + maxBatchInputs);
         }
@@ -99,10 +128,11 @@ public final class OpenAiEmbedder implements Embedder {
         if (apiKey != null) {
             headers.add(apiKeyHeader, apiKeyHeader.equals("authorization") ? "Bearer " + apiKey : apiKey);
         }
-        HttpRequest request = new HttpRequest("POST", requestUri, headers, requestEncoder.encodeRequest(texts));
+        HttpRequest request = new HttpRequest("POST", requestUri, headers, requestEncoder.encodeRequest(inputs));
         long startNanos = clock.getMonotonicNanos();
-        CompletableFuture<List<float[]>> result = new CompletableFuture<>();
-        httpClient.sendRequest(request, timeout).whenComplete((response, failure) -> {
+        metrics.recordCheckInputs(checkInputs.size());
+        CompletableFuture<EmbeddingResponse> result = new CompletableFuture<>();
+        sendRequest(request).whenComplete((response, failure) -> {
             try {
                 if (failure != null) {
                     throw new EmbeddingException(
@@ -110,11 +140,15 @@ public final class OpenAiEmbedder implements Embedder {
                             "embedder request failed: "
                                     + Futures.unwrapFailure(failure).getMessage());
                 }
-                List<float[]> vectors = readVectors(response, inputCount);
-                metrics.recordSuccess(inputCount, clock.getMonotonicNanos() - startNanos);
-                result.complete(vectors);
+                EmbeddingResponse decoded = readResponse(response, inputCount);
+                if (textCount > 0) {
+                    metrics.recordSuccess(textCount, clock.getMonotonicNanos() - startNanos);
+                }
+                result.complete(decoded);
             } catch (EmbeddingException e) {
-                metrics.recordFailure(e);
+                if (textCount > 0) {
+                    metrics.recordFailure(e);
+                }
                 result.completeExceptionally(e);
             }
         });
@@ -141,11 +175,29 @@ public final class OpenAiEmbedder implements Embedder {
         return maxBatchBytes;
     }
 
-    private List<float[]> readVectors(HttpResponse response, int inputCount) {
+    /**
+     * A server that loads its model on demand aborts the load when the connection of the request that started it closes.
+     * One request at a time therefore keeps its connection open after the caller has seen the timeout.
+     */
+    private CompletableFuture<HttpResponse> sendRequest(HttpRequest request) {
+        if (!hasLoadRequest.compareAndSet(false, true)) {
+            return httpClient.sendRequest(request, timeout);
+        }
+        CompletableFuture<HttpResponse> response = httpClient
+                .sendRequest(request, timeout.plus(MODEL_LOAD_TIMEOUT))
+                .whenComplete((_, _) -> hasLoadRequest.set(false));
+        return Futures.failAfterTimeout(
+                response.copy(),
+                timer,
+                timeout,
+                () -> new IOException("no response within " + timeout.toMillis() + " ms"));
+    }
+
+    private EmbeddingResponse readResponse(HttpResponse response, int inputCount) {
         if (response.status() != 200) {
             throw ErrorResponses.classifyResponse(response, clock.getWallClockMillis());
         }
-        return EmbeddingResponseDecoder.decodeVectors(response.body(), inputCount, dimensions);
+        return EmbeddingResponseDecoder.decodeResponse(response.body(), inputCount, dimensions);
     }
 
     private static @Nullable String readApiKey(String keyFile) {

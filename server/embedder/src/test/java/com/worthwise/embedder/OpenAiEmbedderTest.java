@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenAiEmbedderTest {
     private static final Settings SETTINGS = Settings.DEFAULTS.with(
@@ -125,6 +126,42 @@ class OpenAiEmbedderTest {
                         .waitForResult(embedTexts(TWO_DIMENSIONS, List.of("text")))
                         .getFirst())
                 .containsExactly(new float[] {first, second}, within(1e-6f));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'embedding':[1,0]},{'embedding':[0,1]}",
+                "{'index':null,'embedding':[1,0]},{'index':null,'embedding':[0,1]}",
+                "{'index':1,'embedding':[0,1]},{'embedding':[1,0]}"
+            })
+    void acceptsResponseWithoutOptionalFields(String items) {
+        respondWith(200, Map.of(), "{'model':null,'data':[" + items + "]}");
+
+        assertThat(simulation.waitForResult(embedTexts(TWO_DIMENSIONS, List.of("first", "second"))))
+                .containsExactly(new float[] {1, 0}, new float[] {0, 1});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"float,base64", "none,encoding_format"})
+    void usesServerThatRefusesBase64(String encodingFormat, String refusedText) {
+        server.setHttpHandler(request -> new String(request.body(), UTF_8).contains(refusedText)
+                ? CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]))
+                : fake.handleRequest(request));
+
+        assertThat(simulation.waitForResult(
+                        embedTexts(SETTINGS.with(EmbedderSettings.ENCODING_FORMAT, encodingFormat), TEXTS)))
+                .hasSameSizeAs(TEXTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4096, 8192})
+    void acceptsLargeDimensionCount(int dimensions) {
+        server.setHttpHandler(new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), dimensions));
+        Settings settings = SETTINGS.with(EmbedderSettings.DIMENSIONS, String.valueOf(dimensions));
+
+        assertThat(simulation.waitForResult(embedTexts(settings, TEXTS)).getFirst())
+                .hasSize(dimensions);
     }
 
     @Test

@@ -13,7 +13,7 @@ class PlaneEstimatorTest {
     private static final int CODE_OFFSET = 19;
 
     @ParameterizedTest
-    @CsvSource({"768, 0", "768, 1", "768, 32", "768, 77", "7, 33", "100, 9", "3072, 40"})
+    @CsvSource({"768, 0", "768, 1", "768, 32", "768, 77", "7, 33", "100, 9", "3072, 40", "8192, 40"})
     void batchedDistancesOfArraysEqualSingleDistances(int dimensions, int vectorCount) {
         VectorCodec codec = new VectorCodec(dimensions);
         TestVectors generator = new TestVectors(dimensions, dimensions);

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorCodecTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 7, 16, 64, 65, 100, 128, 129, 320, 384, 512, 513, 768, 1000, 1536, 3008, 3072})
+    @ValueSource(
+            ints = {1, 2, 7, 16, 64, 65, 100, 128, 129, 320, 384, 512, 513, 768, 1000, 1536, 3008, 3072, 4096, 8192})
     void scoresAreWithinOneHundredthOfCosine(int dimensions) {
         VectorCodec codec = new VectorCodec(dimensions);
         TestVectors generator = new TestVectors(dimensions, dimensions);

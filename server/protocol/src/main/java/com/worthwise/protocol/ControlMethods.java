@@ -15,6 +15,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.LostNodeNotice;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
@@ -59,6 +60,13 @@ public final class ControlMethods {
     /** Any node: the keys that it last learned. It needs no controller. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_CACHED_API_KEYS =
             new RpcMethod<>(700, "list_cached_api_keys", Empty.parser(), ApiKeyList.parser());
+
+    /**
+     * Returns the stored record with the request's model and dimensions. If there is none, it returns the request, and
+     * stores it first if it has a reference vector.
+     */
+    public static final RpcMethod<ModelRecord, ModelRecord> RESOLVE_MODEL =
+            new RpcMethod<>(360, "resolve_model", ModelRecord.parser(), ModelRecord.parser());
 
     /** Linearizable. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =

@@ -29,7 +29,7 @@ class ArchitectureTest {
             Map.entry("storage", List.of("runtime")),
             Map.entry("simulator", List.of("storage")),
             Map.entry("protocol", List.of("runtime")),
-            Map.entry("embedder", List.of("runtime")),
+            Map.entry("embedder", List.of("protocol")),
             Map.entry("routing", List.of("protocol")),
             Map.entry("consensus", List.of("protocol")),
             Map.entry("log", List.of("consensus", "routing")),

@@ -33,14 +33,34 @@ final class WorthwiseMainTest {
     @Test
     void rejectsInvalidConfiguration() throws IOException {
         Map<String, String> messagesByContent = Map.of(
-                "embeder.model = x", "unknown setting embeder.model",
-                "embedder.dimensions = 5000", "invalid value \"5000\" for setting embedder.dimensions",
-                "embedder.model = a\r\nembedder.model = b", "setting embedder.model appears twice");
+                "embeder.model = x",
+                "unknown setting embeder.model",
+                "embedder.dimensions = 8193",
+                "invalid value \"8193\" for setting embedder.dimensions",
+                "embedder.query_prefix = \"query: \"",
+                "setting embedder.query_prefix has quotes or a trailing comment",
+                "embedder.model='e5'",
+                "setting embedder.model has quotes or a trailing comment",
+                "embedder.api_key_file = # none",
+                "setting embedder.api_key_file has quotes or a trailing comment",
+                "embedder.document_prefix = passage: # for e5",
+                "setting embedder.document_prefix has quotes or a trailing comment",
+                "embedder.model = a\r\nembedder.model = b",
+                "setting embedder.model appears twice");
         for (Map.Entry<String, String> entry : messagesByContent.entrySet()) {
             Path file = Files.writeString(directory.resolve("worthwise.properties"), entry.getKey());
             assertThat(runCommand("config", "--config", file.toString())).isEqualTo(1);
             assertThat(errors.toString()).contains(file + ": " + entry.getValue());
         }
+    }
+
+    @Test
+    void acceptsEscapedQuoteAndNumberSignInConfiguration() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("worthwise.properties"),
+                "# \"comment\"\nembedder.query_prefix = \\\"query\" \\# 1\nembedder.document_prefix = user's C#:");
+
+        assertThat(runCommand("config", "--config", file.toString())).isZero();
     }
 
     @Test

@@ -170,6 +170,7 @@ final class ProcessCommands {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return text.toString();
+        // A node refuses a value that starts with an unescaped quote.
+        return text.toString().replaceAll("[\"'“‘]", "\\\\$0");
     }
 }

@@ -622,7 +622,7 @@ public final class EmbeddingScheduler {
         long backoffMillis = switch (exception.getKind()) {
             case INPUT, INPUT_TOO_LONG, REQUEST_TOO_LARGE -> MAX_INPUT_BACKOFF_MILLIS;
             case RETRYABLE -> RETRY_POLICY.getDelay(consecutiveFailureCount).toMillis();
-            case CONFIGURATION -> CONFIGURATION_BACKOFF_MILLIS;
+            case CONFIGURATION, MODEL_MISMATCH -> CONFIGURATION_BACKOFF_MILLIS;
         };
         Duration requestedDelay = exception.getRetryDelay();
         if (requestedDelay != null) {

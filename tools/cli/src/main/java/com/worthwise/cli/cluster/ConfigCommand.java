@@ -24,6 +24,7 @@ public final class ConfigCommand extends PrintingCommand {
 
             `node` and `cluster start` read one file, given with `--config FILE`, and `--set KEY=VALUE` overrides it. The file
             has the syntax of Java properties, in UTF-8. An unknown key, a repeated key or an invalid value fails the start.
+            So does a value in quotes or with a trailing comment: put a backslash before a quote or `#` that belongs to a value.
             A relative path is relative to the file's directory. Use the same file on every node.
 
             ```properties

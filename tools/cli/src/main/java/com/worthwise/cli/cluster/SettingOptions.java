@@ -16,11 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** {@code --config} and {@code --set}. */
 final class SettingOptions {
+    private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'“‘#]|\\s#");
+    private static final Pattern ESCAPED_CHARACTER = Pattern.compile("\\\\[\\\\\"'“‘#]");
+
     @Option(names = "--config", paramLabel = "FILE", description = "Configuration file of KEY=VALUE lines.")
     private @Nullable Path configFile;
 
@@ -61,6 +65,21 @@ final class SettingOptions {
     }
 
     private static Map<String, String> readConfigFile(Path file) throws IOException {
+        String text;
+        try (InputStream input = Files.newInputStream(file)) {
+            text = TextInput.readPage(input, StandardCharsets.UTF_8);
+        }
+        parseProperties(ESCAPED_CHARACTER.matcher(text).replaceAll("_")).forEach((key, value) -> {
+            if (QUOTE_OR_COMMENT.matcher(value).find()) {
+                throw new IllegalArgumentException(
+                        "setting " + key + " has quotes or a trailing comment, which would"
+                                + " be part of its value: remove them, or put a backslash before a quote or # that belongs to it");
+            }
+        });
+        return parseProperties(text);
+    }
+
+    private static Map<String, String> parseProperties(String text) throws IOException {
         Map<String, String> values = new TreeMap<>();
         Properties collector = new Properties() {
             @Override
@@ -71,9 +90,7 @@ final class SettingOptions {
                 return null;
             }
         };
-        try (InputStream input = Files.newInputStream(file)) {
-            collector.load(new StringReader(TextInput.readPage(input, StandardCharsets.UTF_8)));
-        }
+        collector.load(new StringReader(text));
         return values;
     }
 }
