@@ -50,7 +50,7 @@ class UnsettledDocuments {
 }
 
 export function classifyWrite(conditions: { op?: string; if_version?: number; source_version?: number }): Effect {
-  if (conditions.op === "restore") return "write";
+  if (conditions.op === "restore" || conditions.op === "restrict") return "write";
   if (conditions.source_version !== undefined) return "idempotent_write";
   return conditions.if_version === undefined ? "write" : "conditional_write";
 }
@@ -92,7 +92,7 @@ function createEntry(operation: WriteOperation): Entry {
     workspaceId: operation.workspace_id,
     documentKey: "",
     effect: classifyWrite(operation),
-    hasSourceVersion: operation.op !== "restore" && operation.source_version !== undefined,
+    hasSourceVersion: !["restore", "restrict"].includes(operation.op) && operation.source_version !== undefined,
     json: "",
   };
   try {

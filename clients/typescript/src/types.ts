@@ -10,7 +10,8 @@ export type Attributes = Record<string, string | number | NumberLiteral | boolea
 export interface PatchFields {
   title?: string;
   readers?: string[];
-  attributes?: Attributes;
+  /** Replaces all attributes. Null members are dropped. */
+  attributes?: Record<string, Attributes[string] | null>;
   /** The caller's own counter for the document. It makes the write safe to retry. */
   source_version?: number;
 }
@@ -29,8 +30,17 @@ export type WriteOperation = { workspace_id: string; document_id: string } & Wri
     | ({ op: "put" } & PutFields)
     | ({ op: "patch" } & PatchFields)
     | { op: "delete"; source_version?: number }
-    | ({ op: "restore"; overwrite?: boolean; if_unchanged_since?: number; if_version?: never } & DocumentRecord)
+    | { op: "restrict"; readers: string[]; source_version?: number }
+    | ({ op: "restore"; if_version?: never } & RestoreOptions & DocumentRecord)
   );
+
+export interface RestoreOptions {
+  overwrite?: boolean;
+  /** A stored field or deletion is replaced only by one with a higher source version. */
+  keep_changes?: boolean;
+  keep_attributes?: boolean;
+  if_unchanged_since?: number;
+}
 
 /** All that a backup holds of a document, or with `deleted` of a tombstone. */
 export interface DocumentRecord extends Partial<PutFields> {
@@ -63,10 +73,14 @@ export interface Problem {
   live_version?: number;
   /** With `version_mismatch` of a document: the latest version of its workspace. */
   committed_version?: number;
+  /** With status 409: the document's highest source version, if it has one. */
+  stored_source_version?: number;
+  /** With status 409: the version of the document or its tombstone. */
+  stored_version?: number;
 }
 
 /** `"version" in result` distinguishes an acknowledged operation from a failed one. */
-export type BatchResult = { status: 200; version: number; unchanged?: true } | Problem;
+export type BatchResult = { status: 200; version: number; unchanged?: true; replaced?: string[] } | Problem;
 
 export interface DocumentEntry {
   document_id: string;

@@ -60,6 +60,9 @@ public final class WorthwiseClient implements AutoCloseable {
 
     /** Sends a put, patch or delete, with its conditions. The change is durable on return. */
     public WriteResult writeDocument(WriteOperation operation) {
+        if (operation.op().equals("restrict")) {
+            throw new IllegalArgumentException("the operation \"restrict\" needs writeBatch");
+        }
         DeletedVersions deletedVersions = gateways.getDeletedVersions();
         long deletedVersion = deletedVersions.getVersion(operation.workspaceId());
         while (true) {

@@ -38,6 +38,7 @@ final class LogModel {
 
     private static final class Document {
         Change live;
+        long version;
         final Map<String, WriteOperation> writesByField = new HashMap<>();
         final Map<String, Source> sourcesByField = new HashMap<>();
 
@@ -91,7 +92,18 @@ final class LogModel {
             }
             return createResult(Outcome.APPLIED, workspace.latestVersion);
         }
-        return applyToDocument(operation, workspace);
+        WriteResult.Builder result = applyToDocument(operation, workspace).toBuilder();
+        switch (result.getOutcome()) {
+            case STALE_SOURCE_VERSION, SOURCE_VERSION_CONFLICT ->
+                result.setStoredSourceVersion(getSourceVersion(operation.getKey()))
+                        .setStoredVersion(workspace.documents.get(operation.getKey()).version);
+            case VERSION_MISMATCH ->
+                result.setRestrictedCount(workspace.documents.values().stream()
+                        .filter(document -> !listReaders(document).contains("*"))
+                        .count());
+            default -> {}
+        }
+        return result.build();
     }
 
     long getLiveVersion(ByteString key) {
@@ -173,7 +185,7 @@ final class LogModel {
         if (operation.hasSourceVersion() && fields.isEmpty()) {
             return createResult(Outcome.APPLIED, document.live.getVersion());
         }
-        assignVersion(workspace);
+        document.version = assignVersion(workspace);
         Source source = operation.hasSourceVersion()
                 ? new Source(operation.getSourceVersion(), operation.getOperationDigest(), lastVersion)
                 : document.getHighestSource();

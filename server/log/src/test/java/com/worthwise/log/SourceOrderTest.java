@@ -154,6 +154,19 @@ final class SourceOrderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overwriteLowersSourceVersionsUnlessAnEarlierReleaseLoggedIt(boolean isEarlierRelease) {
+        ByteString key = Operations.createKey(0, "page");
+        WriteOperation delete = addSourceVersion(Operations.createDelete(key), 2);
+        WriteOperation.Builder restore = Operations.createPut(key, "text").toBuilder();
+        restore.getRestoreBuilder().setOverwrite(true).setReplacesSources(!isEarlierRelease);
+        replica.write(List.of(delete, restore.build()));
+
+        assertThat(replica.write(delete).getOutcome())
+                .isEqualTo(isEarlierRelease ? Outcome.STALE_SOURCE_VERSION : Outcome.APPLIED);
+    }
+
     @Test
     void repeatOfAPatchOfReadersBelowTheLatestPutGetsItsFirstVersion() {
         ByteString key = Operations.createKey(0, "page");

@@ -2,6 +2,7 @@ package com.worthwise.client.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param liveVersion with {@code version_mismatch}: the version of the document, or 0 if it is absent
  * @param committedVersion with {@code version_mismatch}: the latest version of the workspace
  * @param retainsReaders with {@code version_mismatch}: the document is deleted, and has other readers than the default
+ * @param restrictedCount with {@code version_mismatch}, if it is known: the workspace's documents and tombstones without the reader {@code *}
+ * @param storedVersion with status 409: the version of the document or its tombstone
+ * @param storedSourceVersion with status 409: the document's highest source version, if it has one
+ * @param replaced the fields of a live document that a restore changed, or {@code deletion}. Null if there are none
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchResult(
@@ -23,7 +28,11 @@ public record BatchResult(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchanged,
         @Nullable Long liveVersion,
         @Nullable Long committedVersion,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retainsReaders) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retainsReaders,
+        @Nullable Long restrictedCount,
+        @Nullable Long storedVersion,
+        @Nullable Long storedSourceVersion,
+        @Nullable List<String> replaced) {
     public BatchResult(
             int status,
             long version,
@@ -32,7 +41,21 @@ public record BatchResult(
             boolean retryable,
             @Nullable Long deletedVersion,
             boolean unchanged) {
-        this(status, version, code, detail, retryable, deletedVersion, unchanged, null, null, false);
+        this(
+                status,
+                version,
+                code,
+                detail,
+                retryable,
+                deletedVersion,
+                unchanged,
+                null,
+                null,
+                false,
+                null,
+                null,
+                null,
+                null);
     }
 
     public static BatchResult ofProblem(Problem problem) {
@@ -43,7 +66,14 @@ public record BatchResult(
                 problem.detail(),
                 problem.retryable(),
                 problem.deletedVersion(),
-                false);
+                false,
+                null,
+                null,
+                false,
+                null,
+                null,
+                problem.storedSourceVersion(),
+                null);
     }
 
     @JsonIgnore
@@ -53,6 +83,13 @@ public record BatchResult(
 
     /** Returns the error of an operation that was not acknowledged. */
     public Problem toProblem() {
-        return new Problem(status, code == null ? "" : code, detail == null ? "" : detail, retryable, deletedVersion);
+        return new Problem(
+                status,
+                code == null ? "" : code,
+                detail == null ? "" : detail,
+                retryable,
+                deletedVersion,
+                null,
+                storedSourceVersion);
     }
 }

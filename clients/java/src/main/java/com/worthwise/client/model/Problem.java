@@ -4,7 +4,11 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
-/** An error of the API. {@code deletedVersion} accompanies status 410, and for a read so does {@code deletedTimeMs}. */
+/**
+ * An error of the API. {@code deletedVersion} accompanies status 410, and for a read so does {@code deletedTimeMs}.
+ *
+ * @param storedSourceVersion with status 409: the document's highest source version, if it has one
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Problem(
         int status,
@@ -12,11 +16,12 @@ public record Problem(
         String detail,
         boolean retryable,
         @Nullable Long deletedVersion,
-        @Nullable Long deletedTimeMs) {
+        @Nullable Long deletedTimeMs,
+        @Nullable Long storedSourceVersion) {
     public static final String OUTCOME_UNKNOWN = "outcome_unknown";
 
     public Problem(int status, String code, String detail, boolean retryable, @Nullable Long deletedVersion) {
-        this(status, code, detail, retryable, deletedVersion, null);
+        this(status, code, detail, retryable, deletedVersion, null, null);
     }
 
     public static Problem ofUnknownOutcome(String detail, boolean retryable) {

@@ -3,9 +3,10 @@ package com.worthwise.client.model;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One change of a document, sent alone or in a batch. {@code op} is {@code put}, {@code patch} or {@code delete}. */
+/** One change of a document, sent alone or in a batch. {@code op} is {@code put}, {@code patch}, {@code delete} or {@code restrict}. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record WriteOperation(
         String op,
@@ -23,6 +24,11 @@ public record WriteOperation(
 
     public static WriteOperation delete(String workspaceId, String documentId) {
         return new WriteOperation("delete", workspaceId, documentId, null, DocumentWrite.EMPTY);
+    }
+
+    /** Returns a batch operation that narrows the stored readers to those of a refused put, which stays retryable. */
+    public static WriteOperation restrict(String workspaceId, String documentId, List<String> readers) {
+        return new WriteOperation("restrict", workspaceId, documentId, null, DocumentWrite.EMPTY.withReaders(readers));
     }
 
     /** Returns a copy that fails with 412 unless the document is live at {@code version}. */

@@ -102,6 +102,9 @@ public final class BatchApi {
                 if (acknowledged.unchanged()) {
                     json.writeBooleanField("unchanged", true);
                 }
+                if (!acknowledged.replaced().isEmpty()) {
+                    JsonOutput.writeStringsField(json, "replaced", acknowledged.replaced());
+                }
             }
             case WriteOutcome.Failed failed -> {
                 metrics.countFailedWrite(failed.error().getCode());

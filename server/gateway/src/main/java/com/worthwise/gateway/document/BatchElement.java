@@ -26,7 +26,12 @@ final class BatchElement {
             case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
             case WriteApi.IF_DELETED_VERSION ->
                 fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
-            case "deleted", "overwrite", "field_sources", WriteApi.IF_UNCHANGED_SINCE -> {
+            case "deleted",
+                    "overwrite",
+                    "keep_changes",
+                    "keep_attributes",
+                    "field_sources",
+                    WriteApi.IF_UNCHANGED_SINCE -> {
                 restoreFieldName = name;
                 record.readField(input, name);
             }
@@ -47,10 +52,11 @@ final class BatchElement {
             case "put" -> fields.buildPut(key);
             case "patch" -> fields.buildPatch(key);
             case "delete" -> fields.buildDelete(key);
+            case "restrict" -> fields.buildRestriction(key);
             case "restore" -> fields.buildRestore(key, record);
             default ->
-                throw ApiException.ofInvalidRequest(
-                        "op must be put, patch, delete or restore, but is " + ApiException.quoteInput(operationKind));
+                throw ApiException.ofInvalidRequest("op must be put, patch, delete, restrict or restore, but is "
+                        + ApiException.quoteInput(operationKind));
         };
     }
 }

@@ -19,6 +19,7 @@ import com.worthwise.protocol.message.DocumentHeaderOrBuilder;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.Restore;
+import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import java.io.IOException;
@@ -125,6 +126,21 @@ final class OperationFields {
         requireAbsent(attributes, "attributes", "delete");
         return createBuilder(documentKey)
                 .setDelete(DeleteDocument.getDefaultInstance())
+                .build();
+    }
+
+    WriteOperation buildRestriction(ByteString documentKey) {
+        requireAbsent(text, "text", "restriction");
+        requireAbsent(title, "title", "restriction");
+        requireAbsent(attributes, "attributes", "restriction");
+        Restriction.Builder restriction = Restriction.newBuilder();
+        if (sourceVersion != null) {
+            restriction.setSourceVersion(sourceVersion);
+        }
+        sourceVersion = null;
+        return createBuilder(documentKey)
+                .setPatch(PatchDocument.newBuilder().setReaders(JsonInput.requireField(readers, "readers")))
+                .setRestriction(restriction)
                 .build();
     }
 

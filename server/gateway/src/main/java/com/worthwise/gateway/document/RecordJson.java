@@ -47,6 +47,8 @@ final class RecordJson {
     private boolean deleted;
     private boolean sourcesLost;
     private boolean overwrite;
+    private boolean keepChanges;
+    private boolean keepAttributes;
     private @Nullable Long ifUnchangedSince;
 
     static void writeRecord(JsonGenerator json, ListRecordsResponse.Record record) throws IOException {
@@ -101,6 +103,8 @@ final class RecordJson {
         switch (name) {
             case "deleted" -> deleted = input.readBoolean(name);
             case "overwrite" -> overwrite = input.readBoolean(name);
+            case "keep_changes" -> keepChanges = input.readBoolean(name);
+            case "keep_attributes" -> keepAttributes = input.readBoolean(name);
             case WriteApi.IF_UNCHANGED_SINCE -> ifUnchangedSince = input.readInteger(name, 0, JsonInput.MAX_VERSION);
             default -> input.readObject(name, this::readSource);
         }
@@ -112,7 +116,18 @@ final class RecordJson {
 
     Restore.Builder createRestore(
             @Nullable Long sourceVersion, byte @Nullable [] text, DocumentHeader header, @Nullable StringList readers) {
-        Restore.Builder restore = Restore.newBuilder().setOverwrite(overwrite).setSourcesLost(sourcesLost);
+        if (overwrite && (keepChanges || keepAttributes)) {
+            throw ApiException.ofInvalidRequest("overwrite excludes keep_changes and keep_attributes");
+        }
+        if (keepAttributes && (deleted || sourceVersion != null || header.getAttributesCount() > 0)) {
+            throw ApiException.ofInvalidRequest("keep_attributes excludes deleted, source_version and attributes");
+        }
+        Restore.Builder restore = Restore.newBuilder()
+                .setOverwrite(overwrite)
+                .setReplacesSources(overwrite)
+                .setKeepChanges(keepChanges)
+                .setKeepAttributes(keepAttributes)
+                .setSourcesLost(sourcesLost);
         if (ifUnchangedSince != null) {
             restore.setIfUnchangedSince(ifUnchangedSince);
         }

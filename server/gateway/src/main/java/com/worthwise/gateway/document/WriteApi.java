@@ -82,6 +82,7 @@ public final class WriteApi {
                         findExportedDeletion(request),
                         DeleteWorkspace.newBuilder()
                                 .setTimeMillis(Math.max(0, clock.getWallClockMillis()))
+                                .setReservesVersion(true)
                                 .build()));
         Long ifUnchangedSince = request.findIntegerParameter(IF_UNCHANGED_SINCE, 0, JsonInput.MAX_VERSION);
         if (ifUnchangedSince != null) {
@@ -104,6 +105,7 @@ public final class WriteApi {
         return DeleteWorkspace.newBuilder()
                 .setExportedVersion(version)
                 .setTimeMillis(timeMillis)
+                .setReservesVersion(true)
                 .build();
     }
 

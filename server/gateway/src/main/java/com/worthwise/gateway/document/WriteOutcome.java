@@ -4,11 +4,12 @@ import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
+import java.util.List;
 
 /** The answer to one write operation. */
 sealed interface WriteOutcome {
     /** The operation is on a majority of its partition's replicas. */
-    record Acknowledged(long version, boolean unchanged) implements WriteOutcome {}
+    record Acknowledged(long version, boolean unchanged, List<String> replaced) implements WriteOutcome {}
 
     /** The operation was refused, or its outcome is unknown. */
     record Failed(ApiException error) implements WriteOutcome {}
@@ -16,17 +17,21 @@ sealed interface WriteOutcome {
     /** Converts any result except MOVED and BASE_REPLACED. */
     static WriteOutcome fromResult(WriteOperation operation, WriteResult result) {
         return switch (result.getOutcome()) {
-            case APPLIED -> new Acknowledged(result.getVersion(), result.getUnchanged());
+            case APPLIED -> new Acknowledged(result.getVersion(), result.getUnchanged(), result.getReplacedList());
             case NOT_FOUND -> createFailure(ErrorCode.NOT_FOUND, "the document does not exist");
             case STALE_SOURCE_VERSION ->
-                createFailure(
+                createConflict(
+                        result,
                         ErrorCode.STALE_SOURCE_VERSION,
                         describeSourceVersion(operation)
                                 + " is lower than the document's highest, or a later write has undone it");
             case SOURCE_VERSION_CONFLICT ->
-                createFailure(
+                createConflict(
+                        result,
                         ErrorCode.SOURCE_VERSION_CONFLICT,
-                        describeSourceVersion(operation) + " was used by a different operation");
+                        operation.getRestore().getKeepChanges()
+                                ? "the stored document differs from the record, and can be newer"
+                                : describeSourceVersion(operation) + " was used by a different operation");
             case SOURCE_VERSIONS_LOST ->
                 createFailure(
                         ErrorCode.DOCUMENT_DAMAGED,
@@ -77,8 +82,25 @@ sealed interface WriteOutcome {
                                 : "the version is " + result.getVersion());
         return operation.hasPutWorkspace() || operation.hasDeleteWorkspace()
                 ? new ApiException(ErrorCode.VERSION_MISMATCH, detail)
-                : ApiException.ofDocumentMismatch(
-                        detail, result.getVersion(), result.getCommittedVersion(), result.getRetainsReaders());
+                : ApiException.ofFailedCondition(ErrorCode.VERSION_MISMATCH, detail, json -> {
+                    json.writeNumberField("live_version", result.getVersion());
+                    json.writeNumberField("committed_version", result.getCommittedVersion());
+                    if (result.getRetainsReaders()) {
+                        json.writeBooleanField("retains_readers", true);
+                    }
+                    if (result.hasRestrictedCount()) {
+                        json.writeNumberField("restricted_count", result.getRestrictedCount());
+                    }
+                });
+    }
+
+    private static WriteOutcome createConflict(WriteResult result, ErrorCode code, String detail) {
+        return new Failed(ApiException.ofFailedCondition(code, detail, json -> {
+            json.writeNumberField("stored_version", result.getStoredVersion());
+            if (result.hasStoredSourceVersion()) {
+                json.writeNumberField("stored_source_version", result.getStoredSourceVersion());
+            }
+        }));
     }
 
     private static WriteOutcome createFailure(ErrorCode code, String detail) {

@@ -66,15 +66,9 @@ public final class ApiException extends RuntimeException {
                 json -> json.writeNumberField("deleted_version", deletedVersion));
     }
 
-    public static ApiException ofDocumentMismatch(
-            String detail, long liveVersion, long committedVersion, boolean retainsReaders) {
-        return new ApiException(ErrorCode.VERSION_MISMATCH, detail, false, json -> {
-            json.writeNumberField("live_version", liveVersion);
-            json.writeNumberField("committed_version", committedVersion);
-            if (retainsReaders) {
-                json.writeBooleanField("retains_readers", true);
-            }
-        });
+    /** {@code storedState} writes the values against which the condition was checked. */
+    public static ApiException ofFailedCondition(ErrorCode code, String detail, JsonOutput.FieldWriter storedState) {
+        return new ApiException(code, detail, false, storedState);
     }
 
     /** Returns a 404 that clients can tell from that of an absent document. */

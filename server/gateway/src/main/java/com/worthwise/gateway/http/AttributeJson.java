@@ -15,11 +15,15 @@ public final class AttributeJson {
 
     private AttributeJson() {}
 
+    /** Drops the members whose value is null. */
     public static List<Attribute> readAttributes(JsonInput input) throws IOException {
         List<Attribute> attributes = new ArrayList<>();
         // The encoded messages bound the memory while parsing: none is more than 8 times its size in JSON.
         int[] encodedBytes = {0};
         input.readObject("attributes", (_, name) -> {
+            if (input.getToken() == JsonToken.VALUE_NULL) {
+                return;
+            }
             Attribute attribute = Attribute.newBuilder()
                     .setName(name)
                     .setValue(readValue(input, "attribute " + ApiException.quoteInput(name) + " in attributes"))

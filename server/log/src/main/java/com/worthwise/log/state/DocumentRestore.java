@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ final class DocumentRestore {
      *
      * @param deletedVersion the version of the workspace's latest deletion, or 0
      * @param isCurrentFormat false in entries of earlier releases, which compare every retained field, and take 1 for 1.0
+     * @param isTextLost no replica can read the stored text
      * @param textEqual is called only for a live document with the chunks of the operation
      */
     static @Nullable WriteResult checkRestore(
@@ -63,11 +65,15 @@ final class DocumentRestore {
             DocumentRow stored,
             long deletedVersion,
             boolean isCurrentFormat,
+            boolean isTextLost,
             BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
         boolean unchanged = stored.getVersion() != 0 && !LostSources.isMarkAdded(stored, restore);
         Outcome refusal = null;
         for (Field field : Field.values()) {
+            if (field == Field.ATTRIBUTES && restore.getKeepAttributes()) {
+                continue;
+            }
             long restoredVersion = getSourceVersion(restore, field);
             long storedVersion = SourceOrder.getSourceVersion(stored, field);
             boolean dropped = isCurrentFormat
@@ -79,8 +85,11 @@ final class DocumentRestore {
                             || (!stored.hasHeader()
                                     && SourceOrder.excludesDelayedPut(
                                             SourceOrder.getSourceVersion(stored, Field.TEXT), storedVersion)));
-            boolean mayReplace =
-                    restore.getSourcesCount() == 0 || storedVersion == SourceOrder.NONE || restore.getOverwrite();
+            boolean repairsText = field == Field.TEXT && isTextLost && Changes.hasChunks(stored, operation.getPut());
+            boolean isUnordered = restore.getSourcesCount() == 0 || storedVersion == SourceOrder.NONE;
+            boolean mayReplace = restore.getOverwrite()
+                    || stored.getVersion() == 0
+                    || (isUnordered && (repairsText || !restore.getKeepChanges()));
             if (restoredVersion > storedVersion) {
                 unchanged = false;
             } else if (!dropped && !hasEqualValue(operation, field, stored, textEqual)) {
@@ -106,12 +115,36 @@ final class DocumentRestore {
                     .setVersion(stored.hasHeader() ? stored.getVersion() : 0)
                     .build();
         }
-        return unchanged
-                ? WriteResult.newBuilder()
-                        .setVersion(stored.getVersion())
-                        .setUnchanged(true)
-                        .build()
-                : null;
+        return unchanged ? createUnchangedResult(stored) : null;
+    }
+
+    static WriteResult createUnchangedResult(DocumentRow stored) {
+        return WriteResult.newBuilder()
+                .setVersion(stored.getVersion())
+                .setUnchanged(true)
+                .build();
+    }
+
+    /** Returns the result of the restore that has replaced {@code previous} by {@code row}. */
+    static WriteResult createAppliedResult(DocumentRow previous, DocumentRow row) {
+        WriteResult.Builder result = WriteResult.newBuilder().setVersion(row.getVersion());
+        if (previous.hasHeader()) {
+            Stream.of(Field.values())
+                    .filter(field -> !getValue(previous, field).equals(getValue(row, field)))
+                    .forEach(field -> result.addReplaced(field.name().toLowerCase(Locale.ROOT)));
+        } else if (previous.hasReaders() && row.hasHeader()) {
+            result.addReplaced("deletion");
+        }
+        return result.build();
+    }
+
+    private static Object getValue(DocumentRow row, Field field) {
+        return switch (field) {
+            case TEXT -> row.getHeader().getChunkList();
+            case TITLE -> row.getHeader().getTitle();
+            case READERS -> row.getReaders();
+            case ATTRIBUTES -> Attributes.normalizeList(row.getHeader().getAttributesList());
+        };
     }
 
     /** Completes {@code row}, to which the operation has been applied as a put or delete without a source version. */
@@ -124,22 +157,56 @@ final class DocumentRestore {
         if (tombstone.getHeader().getSerializedSize() > 0) {
             row.setRetainedFields(tombstone.getHeader());
         }
-        if (restore.getSourcesCount() > 0) {
+        if (restore.getReplacesSources()) {
+            SourceOrder.setSources(row, field -> selectReplacingSource(operation, field, stored, row.getVersion()));
+            row.setReadersUnversioned(
+                    hasReaders(operation)
+                            ? restore.getSourcesCount() > 0
+                                    && restore.getSources(Field.READERS.ordinal())
+                                            .getUnversioned()
+                            : stored.getReadersUnversioned());
+        } else if (restore.getSourcesCount() > 0) {
             SourceOrder.setSources(
                     row,
                     field -> getSourceVersion(restore, field) > SourceOrder.getSourceVersion(stored, field)
-                            ? SourceVersion.newBuilder()
-                                    .setSourceVersion(getSourceVersion(restore, field))
-                                    .setOperationDigest(
-                                            restore.getSources(field.ordinal()).getOperationDigest())
-                                    .setFirstVersion(row.getVersion())
-                                    .build()
+                            ? createSource(restore, field, row.getVersion())
                             : SourceOrder.getSource(stored, field));
             if (getSourceVersion(restore, Field.READERS) >= SourceOrder.getSourceVersion(stored, Field.READERS)) {
                 row.setReadersUnversioned(
                         restore.getSources(Field.READERS.ordinal()).getUnversioned());
             }
         }
+    }
+
+    /** Returns the record's source of {@code field}, so that the replay of each write that the restore undoes applies again. */
+    private static SourceVersion selectReplacingSource(
+            WriteOperation operation, Field field, DocumentRow stored, long version) {
+        Restore restore = operation.getRestore();
+        SourceVersion storedSource = SourceOrder.getSource(stored, field);
+        if (field == Field.READERS && !hasReaders(operation)) {
+            // The readers are kept, but a source above the record's would make the replay of its put a repeat.
+            return SourceOrder.getSourceVersion(stored, field) < getSourceVersion(restore, Field.TEXT)
+                    ? storedSource
+                    : createSource(restore, Field.TEXT, version);
+        }
+        boolean isSameWrite =
+                createSource(restore, field, storedSource.getFirstVersion()).equals(storedSource);
+        return isSameWrite ? storedSource : createSource(restore, field, version);
+    }
+
+    private static boolean hasReaders(WriteOperation operation) {
+        return operation.getPut().hasReaders()
+                || operation.getRestore().getTombstone().hasReaders();
+    }
+
+    private static SourceVersion createSource(Restore restore, Field field, long firstVersion) {
+        return getSourceVersion(restore, field) == SourceOrder.NONE
+                ? SourceOrder.UNSET
+                : SourceVersion.newBuilder()
+                        .setSourceVersion(getSourceVersion(restore, field))
+                        .setOperationDigest(restore.getSources(field.ordinal()).getOperationDigest())
+                        .setFirstVersion(firstVersion)
+                        .build();
     }
 
     private static long getSourceVersion(Restore restore, Field field) {

@@ -26,11 +26,12 @@ final class LostSources {
                 || (hasLostSources(row) && !(restore.getOverwrite() && restore.getSourcesCount() > 0 && setsReaders));
     }
 
-    /** Returns true if {@code restore} carries the mark to a row that has neither it nor source versions of its own. */
+    /** Returns true if {@code restore} carries the mark to a row that lacks it and keeps no source versions of its own. */
     static boolean isMarkAdded(DocumentRow row, Restore restore) {
         return restore.getSourcesLost()
                 && !hasLostSources(row)
-                && SourceOrder.findHighestSourceVersion(row).isEmpty();
+                && (restore.getReplacesSources()
+                        || SourceOrder.findHighestSourceVersion(row).isEmpty());
     }
 
     static boolean hasLostSources(DocumentRow row) {

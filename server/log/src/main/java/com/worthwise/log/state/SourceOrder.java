@@ -22,8 +22,7 @@ final class SourceOrder {
     /** The source version of a field that no versioned write has set. */
     static final long NONE = -1;
 
-    private static final SourceVersion UNSET =
-            SourceVersion.newBuilder().setUnset(true).build();
+    static final SourceVersion UNSET = SourceVersion.newBuilder().setUnset(true).build();
     private static final List<Field> FIELDS = List.of(Field.values());
 
     /** {@code TEXT} includes whether the document exists. */
@@ -127,6 +126,9 @@ final class SourceOrder {
     /** Records in {@code row}, which has its new version, that {@code operation} has set {@code fields}. */
     static void recordWrite(
             WriteOperation operation, Set<Field> fields, DocumentRow previous, DocumentRow.Builder row) {
+        if (operation.hasRestriction()) {
+            return;
+        }
         SourceVersion source = operation.hasSourceVersion()
                 ? SourceVersion.newBuilder()
                         .setSourceVersion(operation.getSourceVersion())
@@ -201,7 +203,10 @@ final class SourceOrder {
             case TEXT -> !operation.hasPatch();
             case TITLE -> !operation.hasPatch() || patch.hasTitle();
             case READERS -> operation.getPut().hasReaders() || patch.hasReaders();
-            case ATTRIBUTES -> !operation.hasPatch() || patch.hasAttributes();
+            case ATTRIBUTES ->
+                operation.hasPatch()
+                        ? patch.hasAttributes()
+                        : !operation.getRestore().getKeepAttributes();
         };
     }
 }

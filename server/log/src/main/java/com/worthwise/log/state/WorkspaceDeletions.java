@@ -1,7 +1,10 @@
 package com.worthwise.log.state;
 
+import com.worthwise.log.message.ReservedVersions;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.DeleteWorkspace;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The identity of a workspace's deletion, which a backup carries to another cluster. Its exported version keeps the
@@ -10,7 +13,31 @@ import com.worthwise.protocol.message.DeleteWorkspace;
 public final class WorkspaceDeletions {
     private static final long MAX_JSON_INTEGER = (1L << 53) - 1;
 
+    /** Bounds the size of a row. Further restored deletions get consecutive public versions, which extend the last range. */
+    private static final int MAX_RESERVED_RANGE_COUNT = 64;
+
+    /** Earlier releases reserved no versions, so this many below the latest public version count as used. */
+    private static final int ASSUMED_RESERVED_COUNT = 1000;
+
     private WorkspaceDeletions() {}
+
+    /**
+     * Returns the partition's version for the next deletion. It reopens the workspace, so it must not be the public version of an
+     * earlier deletion. Each of those costs one skipped version, so a backup cannot exhaust the partition's versions.
+     */
+    static long selectVersion(WorkspaceRow row, long lastVersion) {
+        long version = lastVersion + 1;
+        long distance = row.getRestoredDeletedVersion() - lastVersion;
+        if (distance > 0 && distance <= (row.getAcknowledgedDeletedVersion() == 0 ? 1 : ASSUMED_RESERVED_COUNT)) {
+            version += distance;
+        }
+        for (ReservedVersions range : row.getReservedVersionsList()) {
+            if (range.getFirstVersion() <= version && version <= range.getLastVersion()) {
+                version = range.getLastVersion() + 1;
+            }
+        }
+        return version;
+    }
 
     /** Returns the version by which clients know the latest deletion, or 0. */
     public static long getPublicVersion(WorkspaceRow row) {
@@ -65,13 +92,33 @@ public final class WorkspaceDeletions {
             result.setDeletedTimeMillis(raiseAbove(deletion.getTimeMillis(), row.getDeletedTimeMillis()));
         }
         if (result.getDeletionRestored()) {
-            result.setRestoredDeletedVersion(raiseAbove(deletion.getExportedVersion(), highestVersion));
+            long exportedVersion =
+                    row.getReservedVersionsCount() < MAX_RESERVED_RANGE_COUNT ? deletion.getExportedVersion() : 0;
+            result.setRestoredDeletedVersion(raiseAbove(exportedVersion, highestVersion));
         } else if (version <= highestVersion && highestVersion < MAX_JSON_INTEGER) {
             result.setDeletionRestored(true)
                     .setRestoredDeletedVersion(highestVersion + 1)
                     .setAcknowledgedDeletedVersion(version);
         }
+        if (deletion.getReservesVersion()) {
+            reservePublicVersion(result, version);
+        }
         return result;
+    }
+
+    private static void reservePublicVersion(WorkspaceRow.Builder row, long partitionVersion) {
+        List<ReservedVersions> ranges = new ArrayList<>(row.getReservedVersionsList());
+        if (row.getDeletionRestored()) {
+            long publicVersion = row.getRestoredDeletedVersion();
+            boolean isConsecutive = !ranges.isEmpty() && ranges.getLast().getLastVersion() >= publicVersion - 1;
+            long firstVersion = isConsecutive ? ranges.removeLast().getFirstVersion() : publicVersion;
+            ranges.add(ReservedVersions.newBuilder()
+                    .setFirstVersion(firstVersion)
+                    .setLastVersion(publicVersion)
+                    .build());
+        }
+        ranges.removeIf(range -> range.getLastVersion() <= partitionVersion);
+        row.clearReservedVersions().addAllReservedVersions(ranges);
     }
 
     private static long getHighestPublicVersion(WorkspaceRow row) {

@@ -18,7 +18,7 @@ final class WorkspaceReconstruction {
 
     WorkspaceReconstruction(WorkspaceRow stored, List<CopyBatch.IndexEntry> entries) {
         this.stored = stored;
-        row = stored.toBuilder().setReconstructed(true);
+        row = stored.toBuilder().setReconstructed(true).clearRestrictedCount();
         entries.stream()
                 .filter(entry -> entry.getVersion() > stored.getLatestVersion())
                 .forEach(this::addEntry);

@@ -46,9 +46,6 @@ final class WriteTransaction {
 
     private static final int CHANGE_OVERHEAD_BYTES = 16;
 
-    /** A backup chooses a deletion's public version, so an unbounded skip to it could exhaust the partition's versions. */
-    private static final int MAX_SKIPPED_VERSION_COUNT = 1000;
-
     private final DatabaseReader database;
     private final VersionMap versionMap;
     private final long hintVersion;
@@ -215,7 +212,7 @@ final class WriteTransaction {
         if (missedDeletion) {
             applyDeletion(put.getDeletion(), workspace);
         }
-        workspace.row = workspace.row.toBuilder()
+        workspace.row = ReaderRestrictions.startCount(workspace.row)
                 .setLatestVersion(++lastVersion)
                 .setOpenedVersion(lastVersion)
                 .setOpenedLogTimeMillis(logTimeMillis)
@@ -265,26 +262,23 @@ final class WriteTransaction {
     }
 
     private void applyDeletion(DeleteWorkspace deletion, Workspace workspace) {
-        // A late request can name the public version of an earlier deletion. Those after a restored one are
-        // consecutive.
-        long publicVersion = workspace.row.getRestoredDeletedVersion();
-        int maxSkippedCount = workspace.row.getAcknowledgedDeletedVersion() == 0 ? 1 : MAX_SKIPPED_VERSION_COUNT;
-        if (publicVersion > lastVersion && publicVersion - lastVersion <= maxSkippedCount) {
-            lastVersion = publicVersion;
-        }
-        lastVersion++;
+        lastVersion = WorkspaceDeletions.selectVersion(workspace.row, lastVersion);
         workspace.row = WorkspaceDeletions.addIdentity(workspace.row, deletion, lastVersion)
                 .setLatestVersion(lastVersion)
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)
                 .clearDocumentCount()
                 .clearChunkCount()
+                .setRestrictedCount(0)
                 .build();
         changes.add(Changes.createDeletionChange(workspace.key, workspace.row));
     }
 
-    private WriteResult applyToDocument(WriteOperation operation, RowHint hint, Document document) {
+    private WriteResult applyToDocument(WriteOperation request, RowHint hint, Document document) {
         WorkspaceRow workspace = document.workspace.row;
+        DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
+        WriteOperation operation =
+                request.hasRestriction() ? ReaderRestrictions.narrowPatch(request, previous) : request;
         long publicDeletedVersion = WorkspaceDeletions.getPublicVersion(workspace);
         if (Changes.isDeleted(workspace)) {
             return createDeletionResult(Outcome.WORKSPACE_DELETED, publicDeletedVersion, workspace);
@@ -294,9 +288,11 @@ final class WriteTransaction {
                 || (operation.hasMaxDeletedVersion() && deletedVersion > operation.getMaxDeletedVersion())) {
             return createDeletionResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion, workspace);
         }
-        DocumentRow previous = Changes.hideIfDeleted(document.row, workspace);
         if (tracksLostSources && LostSources.refusesOperation(previous, operation)) {
             return createResult(Outcome.SOURCE_VERSIONS_LOST, 0);
+        }
+        if (operation.hasRestriction() && operation.getPatch().getReaders().equals(previous.getReaders())) {
+            return DocumentRestore.createUnchangedResult(previous);
         }
         // The redelivery of the put whose text is lost restores it.
         boolean restoresLostText = hint.getTextLost()
@@ -311,6 +307,7 @@ final class WriteTransaction {
                         previous,
                         deletedVersion,
                         tracksLostSources,
+                        hint.getTextLost(),
                         () -> isCompared(hint, previous)
                                 ? hint.getTextEqual()
                                 : Changes.hasText(previous, readCurrentText(document), operation.getPut()))
@@ -318,14 +315,7 @@ final class WriteTransaction {
                         ? checkSalvagedConditions(operation, hint, fields, previous)
                         : checkConditions(operation, fields, previous);
         if (earlyResult != null && !restoresLostText) {
-            return earlyResult.getOutcome() == Outcome.VERSION_MISMATCH
-                    ? earlyResult.toBuilder()
-                            .setCommittedVersion(workspace.getLatestVersion())
-                            .setRetainsReaders(!previous.hasHeader()
-                                    && previous.hasReaders()
-                                    && !previous.getReaders().equals(DEFAULT_READERS))
-                            .build()
-                    : earlyResult;
+            return addStoredState(earlyResult, previous, workspace);
         }
         DocumentRow.Builder row = previous.toBuilder()
                 .clearLost()
@@ -356,7 +346,7 @@ final class WriteTransaction {
         document.row = tracksLostSources ? SourceOrder.dropUnusableFields(row.build()) : row.build();
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
         boolean startsImport = operation.getRestore().hasIfUnchangedSince() && workspace.getDocumentCount() == 0;
-        document.workspace.row = workspace.toBuilder()
+        document.workspace.row = ReaderRestrictions.updateCount(workspace, previous, document.row)
                 .setImported((workspace.getImported() && operation.hasRestore()) || startsImport)
                 .setLatestVersion(lastVersion)
                 .setDocumentCount(
@@ -368,7 +358,32 @@ final class WriteTransaction {
         // A store can have a lost document or its tombstone, so it must read what it replaces.
         changes.add(previous.getLost() || hint.getTextLost() ? change : Changes.addPrevious(change, previous));
 
-        return createResult(Outcome.APPLIED, lastVersion);
+        return operation.hasRestore()
+                ? DocumentRestore.createAppliedResult(previous, document.row)
+                : createResult(Outcome.APPLIED, lastVersion);
+    }
+
+    /** Returns {@code result} with the stored values that explain it, if it is a refusal. */
+    private static WriteResult addStoredState(WriteResult result, DocumentRow row, WorkspaceRow workspace) {
+        WriteResult.Builder described = result.toBuilder();
+        switch (result.getOutcome()) {
+            case VERSION_MISMATCH -> {
+                described
+                        .setCommittedVersion(workspace.getLatestVersion())
+                        .setRetainsReaders(!row.hasHeader()
+                                && row.hasReaders()
+                                && !row.getReaders().equals(DEFAULT_READERS));
+                if (workspace.hasRestrictedCount() || workspace.getLatestVersion() == 0) {
+                    described.setRestrictedCount(workspace.getRestrictedCount());
+                }
+            }
+            case STALE_SOURCE_VERSION, SOURCE_VERSION_CONFLICT -> {
+                described.setStoredVersion(row.getVersion());
+                SourceOrder.findHighestSourceVersion(row).ifPresent(described::setStoredSourceVersion);
+            }
+            default -> {}
+        }
+        return described.build();
     }
 
     /** Like {@link #checkConditions}. The operation must have passed against its original row, and be applicable to this one. */

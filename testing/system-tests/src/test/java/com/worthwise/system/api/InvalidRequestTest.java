@@ -50,7 +50,7 @@ class InvalidRequestTest {
             {'text': 'a', 'readers': 'ann'}                     | readers
             {'text': 'a', 'readers': [null]}                    | readers
             {'text': 'a', 'attributes': {'k': 1, 'k': 2}}       | duplicate key "k"
-            {'text': 'a', 'attributes': {'k': null}}            | "k" in attributes
+            {'text': 'a', 'attributes': {'k': [null]}}          | "k" in attributes
             {'text': 'a', 'attributes': {'k': {}}}              | "k" in attributes
             {'text': 'a', 'attributes': {'k': [1]}}             | "k" in attributes
             {'text': 'a', 'attributes': {'k': 1e999}}           | "k" in attributes

@@ -96,10 +96,10 @@ class ListingApiTest {
             if (results.get(index).has("version")) {
                 assertThat(removeSources(after.get(id)))
                         .isEqualTo(removeErasedFields(removeSources(records.get(index)), after.get(id)));
-                assertThat(after.get(id).path("source_version").asLong(-1))
-                        .isEqualTo(before.getOrDefault(id, records.get(index))
-                                .path("source_version")
-                                .asLong(-1));
+                JsonNode expected = overwrite && !results.get(index).has("unchanged")
+                        ? records.get(index)
+                        : before.getOrDefault(id, records.get(index));
+                assertThat(after.get(id).path("source_version")).isEqualTo(expected.path("source_version"));
             } else {
                 assertThat(after.get(id)).isEqualTo(before.get(id));
                 assertThat(removeSources(after.get(id))).isNotEqualTo(removeSources(records.get(index)));

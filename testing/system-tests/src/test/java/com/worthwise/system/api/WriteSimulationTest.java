@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
@@ -139,9 +138,28 @@ class WriteSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("A deletion skips at most 1,000 versions, because a backup chooses the first deleted_version")
     void reopeningThatIsOverAThousandDeletionsLateKeepsTheDeletion() {
         assertLateReopeningIsRefused(2100, 1001);
+    }
+
+    @Test
+    void lateReopeningOfTheFirstOfTwoRestoredDeletionsKeepsALaterDeletion() {
+        String path = workspace.getPath();
+        for (long version : new long[] {30, 1L << 40}) {
+            api.client
+                    .sendRequest("DELETE", path + "?deleted_time_ms=1&deleted_version=" + version)
+                    .requireSuccess();
+            api.client
+                    .sendRequest("PUT", path, "", "If-Match", "\"%d\"".formatted(version))
+                    .requireSuccess();
+        }
+        for (long version = 0; version < 29; ) {
+            version = workspace.putText("page", "text " + version);
+        }
+        api.client.sendRequest("DELETE", path).requireSuccess();
+
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"30\"").requireStatus(410);
+        api.client.sendRequest("PUT", path, "", "If-Match", "\"31\"").requireSuccess();
     }
 
     private void assertLateReopeningIsRefused(long exportedVersion, int deletionCount) {

@@ -113,9 +113,11 @@ final class BackupTest {
         assertCounts(importFile(workspaceId, file), 0, 2, 0);
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("first");
         assertThat(client.getDocument(workspaceId, "b").orElseThrow().sourceVersion())
-                .isEqualTo(9);
-        assertThatThrownBy(() -> client.writeDocument(createPut("b", "late", 8)))
+                .isEqualTo(5);
+        assertThatThrownBy(() -> client.writeDocument(createPut("b", "late", 4)))
                 .hasMessageContaining("409");
+        client.writeDocument(WriteOperation.delete(workspaceId, "b").withSourceVersion(9));
+        assertThat(client.getDocument(workspaceId, "b")).isEmpty();
 
         client.deleteWorkspace(workspaceId);
         assertCounts(importFile(workspaceId, file, "--overwrite"), 2, 0, 0);

@@ -67,7 +67,7 @@ final class ImportFailureTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "'attributes': {'a': null}",
+                "'attributes': {'a': [null]}",
                 "'title': 7",
                 "'title': 'é'",
                 "'attributes': {'a': 1, 'a': 2}",

@@ -1,0 +1,130 @@
+package com.worthwise.system.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.launcher.ClusterFile;
+import com.worthwise.system.ClusterExtension;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The batch operations {@code restore} and {@code restrict}. */
+@ExtendWith(ClusterExtension.class)
+class RestoreApiTest {
+    private final ApiClient client;
+    private final TestWorkspace workspace;
+
+    RestoreApiTest(ClusterFile cluster) {
+        client = ApiClient.connectToGateway(cluster, 0);
+        workspace = client.createWorkspace();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {", 'readers': ['*'], 'source_version': 1", ", 'source_version': 1", ", 'readers': ['*']", ""})
+    void replayOfAWriteThatAnOverwriteUndidApplies(String recordFields) {
+        String restriction = "'text': 'two', 'readers': ['hr'], 'source_version': 2";
+        writePage("put", restriction, 200);
+        writePage("restore", "'overwrite': true, 'text': 'one'" + recordFields, 200);
+        assertField("source_version", recordFields.contains("source_version") ? "1" : "null");
+
+        writePage("put", restriction, 200);
+
+        assertField("text", "'two'");
+        assertField("readers", "['hr']");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            put    | 'text': 'two'
+            patch  | 'readers': ['hr']
+            patch  | 'title': 'Two'
+            patch  | 'attributes': {'n': 2}
+            delete | 'if_deleted_version': 0
+            """)
+    void restoreKeepsAChangeWithoutASourceVersion(String operationName, String fields) {
+        String record = "'text': 'one', 'readers': ['*'], 'keep_changes': true";
+        writePage("restore", record, 200);
+        assertThat(writePage("restore", record, 200).has("unchanged")).isTrue();
+        JsonNode version = writePage(operationName, fields, 200).required("version");
+
+        assertThat(writePage("restore", record, 409).required("stored_version")).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void conflictHasTheStoredSourceVersion(int sourceVersion) {
+        writePage("delete", "'source_version': 5", 200);
+
+        JsonNode result = writePage("put", "'text': 'late', 'source_version': " + sourceVersion, 409);
+
+        assertThat(result.required("stored_source_version").asLong()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "patch", "restore"})
+    void nullAttributesAreDropped(String operationName) {
+        writePage("put", "'text': 'one', 'attributes': {'a': 1, 'b': 1}", 200);
+
+        writePage(
+                operationName,
+                (operationName.equals("patch") ? "" : "'text': 'two', ")
+                        + "'readers': ['hr'], 'attributes': {'a': null, 'c': 2}",
+                200);
+
+        assertField("attributes", "{'c': 2}");
+        assertField("readers", "['hr']");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ['*']          | ['hr']          | 2 | ['hr']
+            ['*', 'guest'] | ['*']           | 2 | ['*']
+            ['ann', 'bob'] | ['bob', 'eve']  | 2 | ['bob']
+            ['ann']        | ['*']           | 2 | ['ann']
+            ['*']          | ['hr']          | 1 | ['*']
+            """)
+    void restrictionNarrowsOlderReadersAndLeavesThePutRetryable(
+            String stored, String requested, int sourceVersion, String expected) {
+        writePage("put", "'text': 'one', 'source_version': 1, 'readers': " + stored, 200);
+
+        writePage("restrict", "'source_version': " + sourceVersion + ", 'readers': " + requested, 200);
+        assertField("readers", expected);
+
+        writePage("put", "'text': 'two', 'source_version': 2, 'readers': " + requested, 200);
+        assertField("readers", requested);
+    }
+
+    @Test
+    void mismatchCountsRestrictedDocumentsAndTombstones() {
+        assertThat(readRestrictedCount()).isZero();
+        writePage("put", "'text': 'one', 'readers': ['hr']", 200);
+        writePage("delete", "'source_version': 1", 200);
+        assertThat(readRestrictedCount()).isOne();
+        writePage("put", "'text': 'one', 'readers': ['hr', '*']", 200);
+        assertThat(readRestrictedCount()).isZero();
+    }
+
+    private long readRestrictedCount() {
+        return writePage("patch", "'if_version': " + (1L << 52), 412)
+                .required("restricted_count")
+                .asLong();
+    }
+
+    private JsonNode writePage(String operationName, String fields, int expectedStatus) {
+        String body = "{'operations': [{'op': '%s', 'workspace_id': '%s', 'document_id': 'page', %s}]}"
+                .formatted(operationName, workspace.id(), fields);
+        JsonNode result =
+                client.sendRequest("POST", "/v1/batch", body).requireSuccess().requiredAt("/results/0");
+        assertThat(result.required("status").asInt()).as("%s", result).isEqualTo(expectedStatus);
+        return result;
+    }
+
+    private void assertField(String name, String expectedJson) {
+        assertThat(workspace.getDocument("page").requireSuccess().required(name))
+                .isEqualTo(ApiClient.parseJson(expectedJson));
+    }
+}
