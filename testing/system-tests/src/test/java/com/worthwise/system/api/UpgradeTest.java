@@ -64,7 +64,16 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0-stopped", "0.1.0-killed", "0.1.0-splitting", "e4d6857-stopped", "e4d6857-splitting"})
+    @ValueSource(
+            strings = {
+                "0.1.0-stopped",
+                "0.1.0-killed",
+                "0.1.0-splitting",
+                "e4d6857-stopped",
+                "e4d6857-splitting",
+                "bf7e083-stopped",
+                "bf7e083-splitting"
+            })
     void losesNothingAndEmbedsNothingAgain(String fixtureName, @TempDir Path directory) throws Exception {
         JsonNode expected = extractFixture(fixtureName, directory);
         try (TemporaryCluster temporary = TemporaryCluster.openCluster(directory, Duration.ofMinutes(10))) {
@@ -72,7 +81,8 @@ class UpgradeTest {
             // On a slow machine, a replica would otherwise embed the backlog too while its owner starts.
             cluster.updateSettings(Map.of("vector.owner_timeout", "60s", "cluster.failure_timeout", "20s"));
             if (fixtureName.endsWith("killed")) {
-                // Keyword searches use postings with this fixture and those of e4d6857, and scans with the others.
+                // Keyword searches use postings with this fixture and those of later releases, and scans with the
+                // others.
                 cluster.updateSettings(Map.of("keyword.index_threshold_chunks", "1"));
             }
             cluster.startNode(LocalCluster.EMBEDDER_NAME);
@@ -127,7 +137,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0-splitting", "e4d6857-stopped"})
+    @ValueSource(strings = {"0.1.0-splitting", "e4d6857-stopped", "bf7e083-stopped"})
     void importsTheExportsOfARelease(String fixtureName, @TempDir Path directory) throws Exception {
         JsonNode expected = extractFixture(fixtureName, directory);
         // Release 0.1.0 exports one workspace at a time, and only its live documents.
@@ -200,6 +210,12 @@ class UpgradeTest {
             assertThat(document.actual.getVersion())
                     .as(uri)
                     .isEqualTo(document.expected.required("version").asLong());
+            // Only the fixtures that have versioned patches record this.
+            if (document.expected.has("highest_source_version")) {
+                assertThat(document.actual.body().required("source_version"))
+                        .as(uri)
+                        .isEqualTo(document.expected.required("highest_source_version"));
+            }
         }
         checkStaleWriteIsRefused(api, document);
     }
