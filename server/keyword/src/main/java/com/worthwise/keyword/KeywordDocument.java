@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.MetadataRow;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A live document with its text. {@code metadata} needs no chunk list. */
 public record KeywordDocument(ByteString key, long version, MetadataRow metadata, DocumentText text) {
@@ -20,6 +24,10 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** The rest of a title counts for the first chunk only, so that a long title cannot multiply a document's terms. */
     private static final int MAX_REPEATED_TITLE_BYTES = 256;
+
+    /** The extension of an imported page's ID, and the ID that Notion appends to a file's name. */
+    private static final Pattern PAGE_FILE_SUFFIX =
+            Pattern.compile("( [0-9a-f]{32})?\\.(md|markdown|txt)$", Pattern.CASE_INSENSITIVE);
 
     /** The unit of ranking. {@code hash} is empty for the title of a document without text. */
     record Chunk(ByteString hash, byte[] title, Supplier<byte[]> textReader) {
@@ -34,7 +42,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** Returns the distinct chunks, in text order. */
     List<Chunk> listChunks() {
-        byte[] title = metadata.getHeader().getTitleBytes().toByteArray();
+        byte[] title = joinTitleAndFileName().getBytes(StandardCharsets.UTF_8);
         ChunkList chunkList = text.getChunks();
         if (chunkList.getChunkCount() == 0) {
             return title.length == 0 ? List.of() : List.of(new Chunk(ByteString.EMPTY, title, () -> new byte[0]));
@@ -51,6 +59,18 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
             }
         }
         return chunks;
+    }
+
+    /** People know a page by its file's name too, which differs from the title if the file starts with a heading. */
+    private String joinTitleAndFileName() {
+        String title = metadata.getHeader().getTitle();
+        String documentId = Keys.getDocumentId(key);
+        Matcher suffix = PAGE_FILE_SUFFIX.matcher(documentId);
+        if (title.isEmpty() || !suffix.find()) {
+            return title;
+        }
+        String fileName = documentId.substring(documentId.lastIndexOf('/') + 1, suffix.start());
+        return fileName.equalsIgnoreCase(title) ? title : title + "\n" + fileName;
     }
 
     /** Truncates at a space or, without one, at the start of a character. */

@@ -9,6 +9,7 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.RecordListing;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,6 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Export and import as a backup, between two real clusters. */
 @ExtendWith(ClusterExtension.class)
@@ -71,6 +76,8 @@ final class BackupTest {
                         .replaceAll("'deleted_time_ms':\\d{13}", "TIME")
                         .lines())
                 .containsExactlyInAnyOrder(
+                        "{'export':'start'}",
+                        "{'export':'end','line_count':4}",
                         "{'workspace_id':'" + workspaceId
                                 + "','document_id':'ordered','deleted':true,'readers':['*'],'source_version':2}",
                         "{'workspace_id':'" + workspaceId
@@ -122,6 +129,65 @@ final class BackupTest {
         client.deleteWorkspace(workspaceId);
         assertCounts(importFile(workspaceId, file, "--overwrite"), 2, 0, 0);
         assertThat(client.getDocument(workspaceId, "b").orElseThrow().text()).isEqualTo("second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exportUndoesLaterChangesOnlyIfItOverwrites(boolean hasMarkers) throws IOException {
+        List.of("edited", "restricted", "deleted")
+                .forEach(id -> client.putDocument(workspaceId, id, DocumentWrite.ofText("old")));
+        client.putDocument(workspaceId, "shared", DocumentWrite.ofText("old").withReaders(List.of("ann")));
+        Path file = Path.of(exportWorkspace());
+        // Either the markers or the layout of the lines identify the export.
+        Files.writeString(
+                file,
+                hasMarkers
+                        ? Files.readString(file).replace(",", ", ")
+                        : Files.readString(file).replaceAll("\\{\"export.*\n", ""));
+        client.putDocument(workspaceId, "edited", DocumentWrite.ofText("new"));
+        client.patchDocument(workspaceId, "restricted", DocumentWrite.EMPTY.withReaders(List.of("hr")));
+        client.patchDocument(workspaceId, "shared", DocumentWrite.EMPTY.withReaders(List.of("*")));
+        client.deleteDocument(workspaceId, "deleted");
+        RecordListing changed = client.listIntactRecords(workspaceId, 10, null);
+
+        assertCounts(importFile(workspaceId, file.toString()), 0, 0, 4);
+        assertThat(client.listIntactRecords(workspaceId, 10, null)).isEqualTo(changed);
+        assertCounts(importFile(workspaceId, file.toString(), "--overwrite"), 4, 0, 0);
+    }
+
+    @Test
+    void laterOfTwoConcatenatedExportsWins() throws IOException {
+        StringBuilder lines = new StringBuilder();
+        for (String text : List.of("old", "new")) {
+            client.putDocument(workspaceId, "a", DocumentWrite.ofText(text));
+            lines.append(Files.readString(Path.of(exportWorkspace())));
+        }
+        String copyId = ClusterExtension.createWorkspaceId();
+
+        assertCounts(
+                importFile(
+                        copyId,
+                        Files.writeString(directory.resolve("both.jsonl"), lines)
+                                .toString()),
+                2,
+                0,
+                0);
+        assertThat(client.getDocument(copyId, "a").orElseThrow().text()).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4", "1, 4", "2, 4", "3, 4", "1, 2", "0, 2"})
+    void exportWithoutSomeLinesIsReportedAsIncomplete(int startIndex, int endIndex) throws IOException {
+        client.writeBatch(List.of(createPut("a", "text", 1), createPut("b", "text", 1)));
+        Path file = Path.of(exportWorkspace());
+        List<String> lines = new ArrayList<>(Files.readAllLines(file));
+        lines.subList(startIndex, endIndex).clear();
+
+        CommandResult result = importFile(workspaceId, Files.write(file, lines).toString());
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("the input is incomplete");
+        importFile(workspaceId, file.toString(), "--partial").requireOutput();
     }
 
     @Test

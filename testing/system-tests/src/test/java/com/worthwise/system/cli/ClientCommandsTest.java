@@ -174,7 +174,7 @@ final class ClientCommandsTest {
         assertThat(CommandResult.runOnCluster(cluster, "export", "--workspace", copyId)
                         .requireOutput()
                         .lines())
-                .hasSize(1100)
+                .hasSize(1102)
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(file));
         assertThat(client.getDocument(copyId, "ü/6").orElseThrow())
                 .usingRecursiveComparison()

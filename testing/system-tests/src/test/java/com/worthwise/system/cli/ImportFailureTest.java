@@ -90,6 +90,49 @@ final class ImportFailureTest {
         assertThat(result.errors()).contains("in.jsonl:2: not imported", "in.jsonl:1 were not applied");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'attributes': {'a': {}}", "'title': 'LONG'", "'title': 7", "'title': 'é'", "'title"})
+    void refusedLineRestrictsTheStoredPageAndStaysRetryable(String invalidField) throws IOException {
+        client.putDocument(workspaceId, "a", new DocumentWrite("one", "", List.of("*"), Map.of(), 1L));
+        String fields = "{'document_id': 'a', 'text': 'two', 'source_version': 2, 'readers': ['hr']";
+        String line = fields + ", " + invalidField.replace("LONG", "x".repeat(5000)) + "}";
+        Path file = Files.writeString(directory.resolve("in.jsonl"), line.replace('\'', '"'), ISO_8859_1);
+
+        assertThat(importPath(file).exitCode()).isEqualTo(1);
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+
+        importPath(Files.writeString(file, fields.replace('\'', '"') + "}")).requireOutput();
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("two");
+    }
+
+    @Test
+    void lineThatWaitsForTheBacklogRestrictsTheStoredPageFirst() throws IOException {
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("one"));
+        String line = "{'document_id': 'a', 'text': 'two', 'readers': ['hr'], 'attributes': {'due': null}}";
+        String refusal = "{'results': [{'status': 429, 'code': 'backlog_full', 'detail': 'full', 'retryable': true}]}";
+
+        ScriptedProxy.runCommand(
+                        cluster,
+                        directory,
+                        (request, forwarder) -> request.contains("\"restore\"")
+                                        && client.getDocument(workspaceId, "a")
+                                                .orElseThrow()
+                                                .readers()
+                                                .contains("*")
+                                ? new ScriptedProxy.Reply(200, "application/json", refusal.replace('\'', '"'))
+                                : forwarder.get(),
+                        "import",
+                        "--retry-timeout",
+                        "100ms",
+                        "--workspace",
+                        workspaceId,
+                        Files.writeString(directory.resolve("in.jsonl"), line.replace('\'', '"'))
+                                .toString())
+                .requireOutput();
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("two");
+    }
+
     @Test
     void reportsATruncatedArchiveThatEndsWithAnInnerArchive() throws IOException {
         byte[] part = Files.readAllBytes(createArchive(Zip64Mode.Never, "a.md"));
@@ -297,7 +340,7 @@ final class ImportFailureTest {
 
         CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
 
-        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann");
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).isEmpty();
         assertThat(result.errors()).contains("source_version_conflict", "its readers were not applied");
     }
 
@@ -319,7 +362,7 @@ final class ImportFailureTest {
 
         CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
 
-        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).isEmpty();
         assertThat(result.errors()).contains("its readers were not applied");
     }
 

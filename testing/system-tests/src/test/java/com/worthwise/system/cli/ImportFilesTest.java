@@ -19,6 +19,7 @@ import java.text.Normalizer.Form;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -173,6 +174,84 @@ final class ImportFilesTest {
         assertThat(listDocumentIds()).containsExactly("second.md");
     }
 
+    @Test
+    void newFileNeedsReadersInAWorkspaceWithARestrictedPage() throws IOException {
+        client.putDocument(workspaceId, "pay.md", DocumentWrite.ofText("old").withReaders(List.of("hr")));
+        Files.writeString(directory.resolve("pay.md"), "new");
+        Files.writeString(directory.resolve("renamed.md"), "old");
+
+        CommandResult result = importPath(directory);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("renamed.md: the workspace has restricted pages");
+        assertThat(listDocumentIds()).containsExactly("pay.md");
+
+        assertThat(importPath(directory, "--reader", "ann").requireOutput())
+                .contains("Stored pages kept their readers");
+        assertThat(client.getDocument(workspaceId, "renamed.md").orElseThrow().readers())
+                .containsExactly("ann");
+        assertThat(client.getDocument(workspaceId, "pay.md").orElseThrow())
+                .extracting(Document::text, Document::readers)
+                .containsExactly("new", List.of("hr"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"*, true, 0", "hr, true, 1", "*, false, 1"})
+    void workspaceWithoutARestrictedCountIsScanned(String reader, boolean mayRead, int expectedExitCode)
+            throws IOException {
+        client.putDocument(workspaceId, "pay.md", DocumentWrite.ofText("old").withReaders(List.of(reader)));
+        client.deleteDocument(workspaceId, "pay.md");
+        ScriptedProxy.Interceptor withoutCount = (request, forwarder) -> request.startsWith("GET ") && !mayRead
+                ? new ScriptedProxy.Reply(403, "text/plain", "forbidden")
+                : new ScriptedProxy.Reply(
+                        200, "application/json", forwarder.get().body().replace("restricted_count", "unknown"));
+
+        CommandResult result = ScriptedProxy.runCommand(
+                cluster,
+                directory,
+                withoutCount,
+                "import",
+                "--workspace",
+                workspaceId,
+                Files.writeString(directory.resolve("renamed.md"), "old").toString());
+
+        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+        assertThat(listDocumentIds()).hasSize(1 - expectedExitCode);
+    }
+
+    @Test
+    void filesKeepAttributesAndReportWhatTheyReplace() throws IOException {
+        client.putDocument(
+                workspaceId, "wiki/a.md", new DocumentWrite("edited", "Edited", null, Map.of("team", "hr"), null));
+        client.putDocument(workspaceId, "wiki/b.md", DocumentWrite.ofText("text"));
+        client.deleteDocument(workspaceId, "wiki/b.md");
+        Files.writeString(directory.resolve("a.md"), "text");
+        Files.writeString(directory.resolve("b.md"), "text");
+
+        assertThat(importPath(directory, "--id-prefix", "wiki/").requireOutput())
+                .contains(
+                        "Replaced the text of 1 page: wiki/a.md",
+                        "Replaced the title of 1 page: wiki/a.md",
+                        "Undid the deletion of 1 page: wiki/b.md");
+        assertThat(importPath(directory, "--id-prefix", "wiki/").requireOutput())
+                .contains("2 unchanged");
+        assertThat(client.getDocument(workspaceId, "wiki/a.md").orElseThrow().attributes())
+                .containsEntry("team", "hr");
+        assertThat(importPath(directory, "--id-prefix", "wiki/", "--overwrite").requireOutput())
+                .contains("Replaced the attributes of 1 page: wiki/a.md");
+    }
+
+    @Test
+    void keywordSearchFindsTheNameOfAFileThatStartsWithAHeading() throws IOException {
+        String fileName = "Garden irrigation " + "0a".repeat(16) + ".MD";
+        importPath(Files.writeString(directory.resolve(fileName), "# Overview\n\nWater twice a week."), "--wait")
+                .requireOutput();
+
+        assertThat(CommandResult.runOnCluster(
+                                cluster, "search", "--workspace", workspaceId, "--mode", "keyword", "irrigation")
+                        .requireOutput())
+                .contains(fileName + "  \"Overview\"");
+    }
+
     /** Returns an archive without compression, with its entries in the order of their names. */
     private static byte[] createArchive(Map<String, byte[]> contentsByName) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -190,8 +269,11 @@ final class ImportFilesTest {
         return importPath(Files.write(directory.resolve("input.zip"), createArchive(contentsByName)));
     }
 
-    private CommandResult importPath(Path path) {
-        return CommandResult.runOnCluster(cluster, "import", "--workspace", workspaceId, path.toString());
+    private CommandResult importPath(Path path, String... options) {
+        return CommandResult.runOnCluster(
+                cluster,
+                Stream.concat(Stream.of("import", "--workspace", workspaceId, path.toString()), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     private List<String> listDocumentIds() {

@@ -171,7 +171,9 @@ final class LogCorruptionTest {
 
         checkDocuments(Set.of(5, 6, 7));
         CommandResult export = CommandResult.runOnCluster(cluster, "export", "--workspace", workspaceId);
-        assertThat(export.output()).hasLineCount(DOCUMENT_COUNT - 3);
+        assertThat(export.output())
+                .hasLineCount(DOCUMENT_COUNT - 1)
+                .contains("\"line_count\":" + (DOCUMENT_COUNT - 3) + ",\"damaged_count\":3");
         assertThat(export.errors()).contains(workspaceId, "\"d5\"", "\"d6\"", "\"d7\"");
         assertThat(export.exitCode()).isEqualTo(1);
         putDocument(5);

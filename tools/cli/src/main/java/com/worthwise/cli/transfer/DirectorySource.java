@@ -18,9 +18,9 @@ final class DirectorySource implements ImportSource {
     private final Path root;
     private final PageFiles pages;
 
-    DirectorySource(Path root, Charset encoding, String workspaceId) throws IOException {
+    DirectorySource(Path root, Charset encoding, String workspaceId, String idPrefix) throws IOException {
         this.root = Files.isDirectory(root) && Files.isSymbolicLink(root) ? root.toRealPath() : root;
-        pages = new PageFiles(workspaceId, encoding);
+        pages = new PageFiles(workspaceId, encoding, idPrefix);
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.RecordListing;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +31,8 @@ public final class ExportCommand extends ClientCommand {
     @Option(names = "--all-workspaces", description = "Every workspace that the key may read, deleted ones too.")
     private boolean allWorkspaces;
 
-    private volatile boolean hasSkippedDocument;
+    private final AtomicLong damagedCount = new AtomicLong();
+    private final AtomicLong printedLineCount = new AtomicLong();
 
     /** A workspace that is deleted, has been reopened or has no record. */
     record WorkspaceLine(
@@ -55,7 +57,10 @@ public final class ExportCommand extends ClientCommand {
         } else {
             throw new CommandException("workspace \"" + workspaceId + "\" does not exist");
         }
-        return hasSkippedDocument ? 1 : 0;
+        if (!getOutput().checkError()) {
+            printLine(new ExportMarkers.EndLine(printedLineCount.get(), damagedCount.get()));
+        }
+        return damagedCount.get() == 0 ? 0 : 1;
     }
 
     /** Prints the records, and returns the line of the workspace itself if it needs one. */
@@ -104,13 +109,16 @@ public final class ExportCommand extends ClientCommand {
     }
 
     private void reportDamage(String id, String documentId) {
-        hasSkippedDocument = true;
+        damagedCount.incrementAndGet();
         getErrors()
                 .println(TerminalText.escapeLine("document \"" + documentId + "\" of workspace \"" + id
                         + "\" is not exported: every stored copy is damaged"));
     }
 
-    private void printLine(Object value) {
+    private synchronized void printLine(Object value) {
+        if (printedLineCount.getAndIncrement() == 0) {
+            getOutput().println(TerminalText.formatJson(ExportMarkers.START_LINE));
+        }
         getOutput().println(TerminalText.formatJson(value));
     }
 }

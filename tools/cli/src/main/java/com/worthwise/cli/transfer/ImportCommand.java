@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +40,21 @@ public final class ImportCommand extends ClientCommand {
 
     @Option(
             names = "--overwrite",
-            description = "Make each document and workspace as the input has it, whatever its stored source version.")
+            description = "Make each document and workspace as the input has it, which undoes later changes.")
     private boolean overwrite;
+
+    @Option(
+            names = "--reader",
+            paramLabel = "PRINCIPAL",
+            description =
+                    "A reader of the files that are new, or with --overwrite of all. Repeatable. Required in a workspace with restricted pages. Default: *.")
+    private @Nullable List<String> readers;
+
+    @Option(names = "--id-prefix", paramLabel = "TEXT", description = "Precedes the path in the ID of each file.")
+    private String idPrefix = "";
+
+    @Option(names = "--partial", description = "Accept a part of an export, or empty input.")
+    private boolean partial;
 
     @Option(
             names = "--encoding",
@@ -51,7 +65,10 @@ public final class ImportCommand extends ClientCommand {
     @Option(names = "--concurrency", paramLabel = "N", description = "Batches in flight. Default: ${DEFAULT-VALUE}.")
     private int concurrency = 4;
 
-    @Option(names = "--wait", description = "Return only when the documents are searchable.")
+    @Option(
+            names = "--wait",
+            description =
+                    "Return only when the documents are searchable, and report those with chunks that the embedder rejects.")
     private boolean waitUntilSearchable;
 
     @Override
@@ -63,7 +80,8 @@ public final class ImportCommand extends ClientCommand {
         ImportReport report;
         try (ProgressBar progress = new ProgressBar(getErrors())) {
             report = new ImportReport(progress, source.measureInput());
-            RecordWriter writer = new RecordWriter(client, report, overwrite, workspaceId != null, getRetryTimeout());
+            RecordWriter writer = new RecordWriter(
+                    client, report, new ImportOptions(overwrite, workspaceId != null, readers, getRetryTimeout()));
             try (Uploader uploader = new Uploader(writer, concurrency, report)) {
                 source.readRecords(uploader::submitRecord, report);
                 uploader.waitUntilWritten();
@@ -93,12 +111,18 @@ public final class ImportCommand extends ClientCommand {
         boolean pages = Files.isDirectory(path) || (PageFiles.hasPageExtension(path.toString()) && !isJsonLinesFile());
         boolean archive = Files.isRegularFile(path) && startsWithZipSignature();
         if (!pages && !archive) {
-            return new JsonLinesSource(path, encoding, workspaceId);
+            if (readers != null || !idPrefix.isEmpty()) {
+                throw createUsageError(
+                        "--reader and --id-prefix apply to page files, but " + path + " is read as JSON Lines");
+            }
+            return new JsonLinesSource(path, encoding, workspaceId, partial);
         }
         if (workspaceId == null) {
             throw createUsageError("give --workspace ID to import " + path);
         }
-        return archive ? new ZipSource(path, encoding, workspaceId) : new DirectorySource(path, encoding, workspaceId);
+        return archive
+                ? new ZipSource(path, encoding, workspaceId, idPrefix)
+                : new DirectorySource(path, encoding, workspaceId, idPrefix);
     }
 
     private boolean startsWithZipSignature() throws IOException {

@@ -14,9 +14,26 @@ sealed interface ImportRecord {
 
     String workspaceId();
 
+    /** Decides what a document may replace. */
+    enum Origin {
+        /** A page file, which has neither readers nor attributes. */
+        FILE,
+        /** A line that is the current state of its document. */
+        LINE,
+        /** A line of an export, which can be older than the stored document. */
+        EXPORT,
+        /** Only the readers of a line that has been reported as invalid. */
+        INVALID_LINE
+    }
+
     /** A document or its tombstone. A stored document with one of {@code equivalentIds} is the same page, and keeps its ID. */
     record OfDocument(
-            String location, long inputSize, String workspaceId, DocumentRecord document, List<String> equivalentIds)
+            String location,
+            long inputSize,
+            String workspaceId,
+            DocumentRecord document,
+            List<String> equivalentIds,
+            Origin origin)
             implements ImportRecord {}
 
     /**

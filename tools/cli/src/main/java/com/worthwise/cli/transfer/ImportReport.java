@@ -2,8 +2,12 @@ package com.worthwise.cli.transfer;
 
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TerminalText;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Counts the outcomes of an import, and shows its progress and each failure. Thread-safe. */
 final class ImportReport {
@@ -12,6 +16,7 @@ final class ImportReport {
      * @param failedCount the records that the cluster refused, and those that could not be read
      * @param skippedCount the hidden files, and those of other types
      * @param version the highest one acknowledged, or 0
+     * @param replaced the IDs of the stored pages that files have changed, by field name or {@code deletion}
      */
     record Summary(
             long importedCount,
@@ -21,13 +26,18 @@ final class ImportReport {
             long failedCount,
             long skippedCount,
             long hiddenCount,
-            long version) {}
+            long version,
+            Map<String, List<String>> replaced) {}
+
+    private static final int MAX_PRINTED_ID_COUNT = 20;
 
     private final ProgressBar progress;
     private final long totalInputSize;
     private final Map<String, Long> versionsByWorkspaceId = new HashMap<>();
     private final SkippedFiles otherFiles = new SkippedFiles();
     private final SkippedFiles hiddenFiles = new SkippedFiles();
+    private final Map<String, List<String>> replacedIdsByField = new TreeMap<>();
+    private boolean hasKeptReaders;
     private long importedInputSize;
     private long importedCount;
     private long unchangedCount;
@@ -70,6 +80,15 @@ final class ImportReport {
         showProgress("");
     }
 
+    synchronized void recordReplacement(String documentId, List<String> fieldNames) {
+        fieldNames.forEach(name ->
+                replacedIdsByField.computeIfAbsent(name, _ -> new ArrayList<>()).add(documentId));
+    }
+
+    synchronized void recordKeptReaders() {
+        hasKeptReaders = true;
+    }
+
     synchronized void recordRefusal(ImportRecord record, String reason) {
         refusedCount++;
         recordFailure(record.location(), reason);
@@ -104,6 +123,8 @@ final class ImportReport {
     }
 
     synchronized Summary getSummary() {
+        Map<String, List<String>> replaced = new TreeMap<>(replacedIdsByField);
+        replaced.replaceAll((_, ids) -> ids.stream().sorted().toList());
         return new Summary(
                 importedCount,
                 importedCount - unchangedCount,
@@ -112,7 +133,8 @@ final class ImportReport {
                 failedCount,
                 otherFiles.count + hiddenFiles.count,
                 hiddenFiles.count,
-                highestVersion);
+                highestVersion,
+                replaced);
     }
 
     synchronized String formatSummary() {
@@ -121,7 +143,18 @@ final class ImportReport {
                 + ": " + (importedCount - unchangedCount) + " applied, " + unchangedCount + " unchanged, "
                 + refusedCount + " refused."
                 + (failedCount == 0 ? "" : " " + failedCount + " failed in all.")
+                + getSummary().replaced().entrySet().stream()
+                        .map(entry -> formatReplacements(entry.getKey(), entry.getValue()))
+                        .collect(Collectors.joining())
+                + (hasKeptReaders ? "\nStored pages kept their readers. With --overwrite, --reader replaces them." : "")
                 + otherFiles.formatLine("file", " other than .md and .txt")
                 + hiddenFiles.formatLine("hidden file", "");
+    }
+
+    private static String formatReplacements(String fieldName, List<String> ids) {
+        return (fieldName.equals("deletion") ? "\nUndid the " : "\nReplaced the ") + fieldName + " of "
+                + TerminalText.formatCount(ids.size(), "page") + ": "
+                + ids.stream().limit(MAX_PRINTED_ID_COUNT).collect(Collectors.joining(", "))
+                + (ids.size() > MAX_PRINTED_ID_COUNT ? " and others, which --json lists." : "");
     }
 }

@@ -6,6 +6,7 @@ import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
+import com.worthwise.client.model.RecordListing;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.time.Duration;
@@ -23,11 +24,14 @@ final class ImportedWorkspaces {
     /** No document reaches this version. */
     static final long UNREACHABLE_VERSION = (1L << 53) - 1;
 
+    private static final int LISTING_LIMIT = 1000;
+
     private final WorthwiseClient client;
     private final ImportReport report;
     private final boolean overwrite;
     private final Duration retryTimeout;
     private final Map<String, Long> committedVersions = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> restrictedByWorkspaceId = new HashMap<>();
     /** Workspaces that did not exist before this import, which may therefore delete and reopen them. */
     private final Set<String> createdIds = ConcurrentHashMap.newKeySet();
     /** The version of the deletion at which this import reopened each workspace. */
@@ -69,6 +73,45 @@ final class ImportedWorkspaces {
             createdIds.add(workspaceId);
         }
         committedVersions.merge(workspaceId, version, Math::max);
+    }
+
+    void recordResult(PendingRecord entry, BatchResult result) {
+        entry.result = result;
+        long version = Objects.requireNonNullElse(result.committedVersion(), result.version());
+        if (version != 0) {
+            recordVersion(entry.record.workspaceId(), version);
+        }
+    }
+
+    /** Reads the records of a workspace for which the cluster has no count, once. Returns true if the key may not read them. */
+    synchronized boolean mayHaveRestrictedPage(String workspaceId) throws InterruptedException {
+        Boolean restricted = restrictedByWorkspaceId.get(workspaceId);
+        if (restricted == null) {
+            restricted = scanForRestrictedPage(workspaceId);
+            restrictedByWorkspaceId.put(workspaceId, restricted);
+        }
+        return restricted;
+    }
+
+    private boolean scanForRestrictedPage(String workspaceId) throws InterruptedException {
+        try {
+            RecordListing listing = callWithRetries(() -> client.listIntactRecords(workspaceId, LISTING_LIMIT, null));
+            while (listing.damagedDocumentIds().isEmpty()
+                    && listing.records().stream()
+                            .allMatch(record ->
+                                    Objects.requireNonNull(record.readers()).contains("*"))) {
+                String cursor = listing.nextCursor();
+                if (cursor == null) {
+                    return false;
+                }
+                listing = callWithRetries(() -> client.listIntactRecords(workspaceId, LISTING_LIMIT, cursor));
+            }
+        } catch (WorthwiseException e) {
+            if (e.getStatus() != 403) {
+                throw e;
+            }
+        }
+        return true;
     }
 
     /** Returns false if the deletion has removed documents of this import, which it therefore must not undo. */

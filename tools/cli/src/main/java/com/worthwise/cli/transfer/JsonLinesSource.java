@@ -3,22 +3,24 @@ package com.worthwise.cli.transfer;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.JsonObjects;
 import com.worthwise.cli.terminal.TextInput;
+import com.worthwise.cli.transfer.ImportRecord.Origin;
 import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WorkspaceDeletion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON Lines file of documents, tombstones and workspace states. The path {@code -} is standard input. */
@@ -43,12 +45,15 @@ final class JsonLinesSource implements ImportSource {
     private final Charset encoding;
     private final @Nullable String workspaceId;
     private final UnappliedReaders unappliedReaders = new UnappliedReaders();
+    private final boolean acceptsPartialInput;
+    private final ExportMarkers markers = new ExportMarkers();
     private boolean hasSeenWorkspaceId;
     /** The input is a pipe that does not fit the temporary directory. */
     private boolean isSinglePass;
 
     /** With a null {@code workspaceId}, each line names its workspace. */
-    JsonLinesSource(Path file, Charset encoding, @Nullable String workspaceId) {
+    JsonLinesSource(Path file, Charset encoding, @Nullable String workspaceId, boolean acceptsPartialInput) {
+        this.acceptsPartialInput = acceptsPartialInput;
         this.workspaceId = workspaceId;
         this.file = file;
         this.encoding = encoding;
@@ -86,7 +91,7 @@ final class JsonLinesSource implements ImportSource {
             long lineNumber = 0;
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 lineNumber++;
-                String location = (isStandardInput() ? "(standard input)" : file) + ":" + lineNumber;
+                String location = getInputName() + ":" + lineNumber;
                 if (line.isBlank() || RecordFiles.isBlankLine(line)) {
                     continue;
                 }
@@ -104,14 +109,23 @@ final class JsonLinesSource implements ImportSource {
                     return;
                 }
                 firstRecord = false;
+                markers.countLine();
+                long recordLineNumber = lineNumber;
                 try {
-                    ImportRecord record = parseLine(location, line);
-                    if (!cancelledLines.isCancelled(record.workspaceId(), lineNumber)) {
-                        uploader.accept(record);
-                    }
+                    readLine(location, line, record -> {
+                        if (!cancelledLines.isCancelled(record.workspaceId(), recordLineNumber)) {
+                            uploader.accept(record);
+                        }
+                    });
                 } catch (IllegalArgumentException e) {
                     report.recordFailure(location, String.valueOf(e.getMessage()));
                 }
+            }
+            if (!acceptsPartialInput) {
+                markers.findOmission()
+                        .ifPresent(omission -> report.recordFailure(
+                                getInputName(),
+                                "the input is incomplete: " + omission + "; give --partial if that is intended"));
             }
         }
     }
@@ -163,10 +177,14 @@ final class JsonLinesSource implements ImportSource {
     /** Returns null for an invalid line, which the second pass reports. */
     private @Nullable ImportRecord tryParseLine(String line) {
         try {
-            return parseLine("", line);
+            return parseRecord("", line, decodeLine(line));
         } catch (IllegalArgumentException | CommandException _) {
             return null;
         }
+    }
+
+    private String getInputName() {
+        return isStandardInput() ? "(standard input)" : file.toString();
     }
 
     private boolean isStandardInput() {
@@ -184,37 +202,16 @@ final class JsonLinesSource implements ImportSource {
         return JsonObjects.parseObject("the line", line.charAt(0) == 0xFEFF ? line.substring(1) : line);
     }
 
-    /** Returns the values of the fields named {@code fieldName}, at any depth of a line that cannot be decoded as a whole. */
-    private static List<String> findIds(String line, String fieldName) {
-        List<String> ids = new ArrayList<>();
-        Matcher field = Pattern.compile("\"" + fieldName + "\"\\s*+:\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|-?\\d++)")
-                .matcher(line);
-        while (field.find()) {
-            try {
-                ids.add(requireId(JsonObjects.parseObject(fieldName, "{" + field.group() + "}"), fieldName));
-            } catch (IllegalArgumentException _) {
-                // No valid line has this ID.
-            }
-        }
-        return ids;
-    }
-
-    private void recordUndecodableLine(String location, String line) {
-        if (line.length() > MAX_LINE_LENGTH || line.contains("\"readers\"")) {
-            List<String> targetIds = workspaceId != null ? List.of(workspaceId) : findIds(line, "workspace_id");
-            for (String documentId : findIds(line, "document_id")) {
-                targetIds.forEach(targetId -> unappliedReaders.addFailedLine(targetId, documentId, location, null));
-            }
-        }
-    }
-
-    private ImportRecord parseLine(String location, String line) {
+    private void readLine(String location, String line, Consumer<ImportRecord> uploader) {
         Map<String, Object> object;
         try {
             object = decodeLine(line);
         } catch (IllegalArgumentException e) {
-            recordUndecodableLine(location, line);
+            recordUndecodableLine(location, line, uploader);
             throw e;
+        }
+        if (markers.tryAddMarker(object)) {
+            return;
         }
         refuseSinglePassBackup(object);
         ImportRecord record;
@@ -227,6 +224,7 @@ final class JsonLinesSource implements ImportSource {
                         String.valueOf(object.get("document_id")),
                         location,
                         tryParseSourceVersion(object));
+                submitReaders(location, line, object, uploader);
             }
             throw e;
         }
@@ -234,7 +232,52 @@ final class JsonLinesSource implements ImportSource {
             unappliedReaders.checkRecord(document);
             unappliedReaders.recordAcceptedLine(document);
         }
-        return record;
+        uploader.accept(record);
+    }
+
+    private void recordUndecodableLine(String location, String line, Consumer<ImportRecord> uploader) {
+        if (line.length() <= MAX_LINE_LENGTH && !line.contains("\"readers\"")) {
+            return;
+        }
+        Map<String, List<Object>> fields = UndecodableLines.findFields(line);
+        List<Object> targetIds =
+                workspaceId != null ? List.of(workspaceId) : fields.getOrDefault("workspace_id", List.of());
+        for (Object documentId : fields.getOrDefault("document_id", List.of())) {
+            targetIds.forEach(targetId ->
+                    unappliedReaders.addFailedLine(targetId.toString(), documentId.toString(), location, null));
+        }
+        if (fields.values().stream().allMatch(values -> values.size() == 1)) {
+            Map<String, Object> object = new HashMap<>();
+            fields.forEach((name, values) -> object.put(name, values.getFirst()));
+            submitReaders(location, line, object, uploader);
+        }
+    }
+
+    /** Passes on the readers of an invalid line, which restrict the stored page. Those of an export can be outdated. */
+    private void submitReaders(
+            String location, String line, Map<String, Object> object, Consumer<ImportRecord> uploader) {
+        Object readers = object.get("readers");
+        Object documentId = object.get("document_id");
+        Object targetId = object.getOrDefault("workspace_id", workspaceId);
+        if (readers == null
+                || documentId == null
+                || targetId == null
+                || (workspaceId != null && !workspaceId.equals(targetId.toString()))
+                || markers.isExported(line)) {
+            return;
+        }
+        List<String> validReaders = (readers instanceof List<?> list ? list.stream() : Stream.of(readers))
+                .filter(String.class::isInstance)
+                .map(String.class::cast)
+                .toList();
+        DocumentWrite fields = new DocumentWrite(null, null, validReaders, null, tryParseSourceVersion(object));
+        uploader.accept(new ImportRecord.OfDocument(
+                location,
+                line.length() + 1L,
+                targetId.toString(),
+                DocumentRecord.ofFields(documentId.toString(), fields),
+                List.of(),
+                Origin.INVALID_LINE));
     }
 
     private ImportRecord parseRecord(String location, String line, Map<String, Object> object) {
@@ -270,7 +313,13 @@ final class JsonLinesSource implements ImportSource {
                 findObject(object, "attributes"),
                 parseVersion(object, "source_version"),
                 parseFieldSources(object));
-        return new ImportRecord.OfDocument(location, line.length() + 1L, targetId, document, List.of());
+        return new ImportRecord.OfDocument(
+                location,
+                line.length() + 1L,
+                targetId,
+                document,
+                List.of(),
+                markers.isExported(line) ? Origin.EXPORT : Origin.LINE);
     }
 
     /** A line never moves to another workspace, because that would show one tenant's documents to another. */

@@ -38,11 +38,13 @@ final class PageFiles {
 
     private final String workspaceId;
     private final Charset encoding;
+    private final String idPrefix;
     private final Map<String, ReadPage> pagesByNormalizedPath = new HashMap<>();
 
     private record ReadPage(String location, String path, ChunkHash textHash) {}
 
-    PageFiles(String workspaceId, Charset encoding) {
+    PageFiles(String workspaceId, Charset encoding, String idPrefix) {
+        this.idPrefix = idPrefix;
         this.workspaceId = workspaceId;
         this.encoding = encoding;
     }
@@ -72,8 +74,9 @@ final class PageFiles {
                     location,
                     sizeBytes,
                     workspaceId,
-                    DocumentRecord.ofFields(createDocumentId(path), fields),
-                    listEquivalentIds(path)));
+                    DocumentRecord.ofFields(createDocumentId(idPrefix + path), fields),
+                    listEquivalentIds(idPrefix + path),
+                    ImportRecord.Origin.FILE));
         } catch (IOException e) {
             report.recordFailure(location, TerminalText.describeFileError(e));
         } catch (IllegalArgumentException e) {

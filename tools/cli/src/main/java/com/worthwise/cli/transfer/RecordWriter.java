@@ -1,25 +1,20 @@
 package com.worthwise.cli.transfer;
 
 import com.worthwise.cli.terminal.CommandException;
+import com.worthwise.cli.transfer.ImportRecord.Origin;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
-import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
-import com.worthwise.client.model.WriteOperation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Restores records until each has an outcome in the report. Thread-safe.
@@ -32,64 +27,39 @@ final class RecordWriter {
     private static final int MAX_MISMATCH_COUNT = 100;
 
     private static final String WORKSPACE_REOPENED = "workspace_reopened";
-    private static final String STALE_SOURCE_VERSION = "stale_source_version";
+    /** Refusals of a record's content, after which its readers can still be written. */
+    private static final Set<Integer> CONTENT_REFUSALS = Set.of(400, 409, 413, 429);
 
     private final WorthwiseClient client;
     private final ImportReport report;
-    private final boolean overwrite;
-    private final Duration retryTimeout;
+    private final ImportOptions options;
+    private final PageProbe pageProbe;
+    private final RefusedReaders refusedReaders;
+    private final VersionSet appliedVersions = new VersionSet();
     private final ImportedWorkspaces workspaces;
     private final UnappliedReaders unappliedReaders = new UnappliedReaders();
     private final ExpectedDeletions expectedDeletions = new ExpectedDeletions();
     /** Statuses that every later record would get too. */
     private final Set<Integer> fatalStatuses;
 
-    private static final class PendingRecord {
-        final ImportRecord.OfDocument record;
-        DocumentRecord document;
-        boolean probed;
-        boolean mayHaveApplied;
-        long ifUnchangedSince;
-        long ifDeletedVersion;
-        int mismatchCount;
-
-        /** Of the latest restore, or of a probe that failed. */
-        @Nullable
-        BatchResult result;
-
-        /** The 409 of the restore. Once it is set, the attempts and {@code result} are those of the write of the readers. */
-        @Nullable
-        Problem restoreConflict;
-
-        PendingRecord(ImportRecord.OfDocument record) {
-            this.record = record;
-            document = record.document().withWorkspaceId(record.workspaceId());
-        }
-
-        BatchResult getResult() {
-            return Objects.requireNonNull(result);
-        }
-    }
-
-    RecordWriter(
-            WorthwiseClient client,
-            ImportReport report,
-            boolean overwrite,
-            boolean singleWorkspace,
-            Duration retryTimeout) {
+    RecordWriter(WorthwiseClient client, ImportReport report, ImportOptions options) {
         this.client = client;
         this.report = report;
-        this.overwrite = overwrite;
-        this.retryTimeout = retryTimeout;
-        workspaces = new ImportedWorkspaces(client, report, overwrite, retryTimeout);
-        fatalStatuses = singleWorkspace ? Set.of(401, 403, 404, 410) : Set.of(401, 404);
+        this.options = options;
+        workspaces = new ImportedWorkspaces(client, report, options.overwrite(), options.retryTimeout());
+        pageProbe = new PageProbe(client, workspaces, report, options);
+        refusedReaders = new RefusedReaders(client, workspaces, report, options);
+        fatalStatuses = options.singleWorkspace() ? Set.of(401, 403, 404, 410) : Set.of(401, 404);
     }
 
     /** Writes {@code records}, whose order does not matter. Throws {@link CommandException} if the import must stop. */
     void writeRecords(List<ImportRecord> records) throws InterruptedException {
         List<PendingRecord> documents = new ArrayList<>();
+        List<PendingRecord> invalidLines = new ArrayList<>();
         for (ImportRecord record : records) {
             switch (record) {
+                case ImportRecord.OfDocument document
+                when document.origin() == Origin.INVALID_LINE -> invalidLines.add(new PendingRecord(document));
                 case ImportRecord.OfDocument document -> {
                     try {
                         unappliedReaders.checkRecord(document);
@@ -112,6 +82,7 @@ final class RecordWriter {
                 }
             }
         }
+        refusedReaders.restrictReaders(invalidLines);
         writeDocuments(documents);
     }
 
@@ -126,16 +97,21 @@ final class RecordWriter {
     }
 
     private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
-        OutageTimer outage = new OutageTimer(retryTimeout);
+        OutageTimer outage = new OutageTimer(options.retryTimeout());
         for (List<PendingRecord> pending = records; !pending.isEmpty(); ) {
-            probeVersions(pending.stream().filter(entry -> !entry.probed).toList());
+            pageProbe.probeVersions(
+                    pending.stream().filter(entry -> !entry.probed).toList());
             sendRestores(pending.stream()
                     .filter(entry -> entry.probed && entry.restoreConflict == null)
                     .toList());
             pending.stream()
                     .filter(entry -> entry.restoreConflict != null)
                     .collect(Collectors.groupingBy(entry -> entry.ifDeletedVersion))
-                    .forEach(this::patchReaders);
+                    .forEach(refusedReaders::patchReaders);
+            List<PendingRecord> refused =
+                    pending.stream().filter(this::needsRestriction).toList();
+            refused.forEach(entry -> entry.restrictionSent = true);
+            refusedReaders.restrictReaders(refused);
             boolean mayWait = outage.recordAttempt(pending.stream()
                             .noneMatch(entry -> entry.getResult().isAcknowledged())
                     && pending.stream()
@@ -157,7 +133,7 @@ final class RecordWriter {
                 } else if (result.isAcknowledged()) {
                     unappliedReaders.recordAcceptedLine(entry.record);
                     if (entry.restoreConflict == null) {
-                        report.recordSuccess(entry.record, result.version(), result.unchanged());
+                        recordSuccess(entry, result);
                     } else {
                         reportRefusal(
                                 entry.record,
@@ -165,12 +141,17 @@ final class RecordWriter {
                                 entry.mayHaveApplied,
                                 "; its readers were sent in an ordinary write, which replaces only older fields");
                     }
+                } else if (conflictsWithEarlierLine(entry)) {
+                    entry.replacesEarlierLine = true;
+                    entry.ifUnchangedSince = Objects.requireNonNull(result.storedVersion());
+                    entry.result = null;
+                    resends.add(entry);
                 } else if (prepareResend(entry, mayWait)) {
                     resends.add(entry);
                     report.showProgress(", waiting: " + result.code());
                 } else if (entry.restoreConflict != null) {
                     recordFailedPatch(entry, entry.restoreConflict);
-                } else if (result.status() == 409 && hasRestrictedReaders(entry.document)) {
+                } else if (result.status() == 409 && hasRestrictedReaders(entry.document) && !isUnorderedCopy(entry)) {
                     entry.restoreConflict = result.toProblem();
                     entry.result = null;
                     resends.add(entry);
@@ -185,96 +166,37 @@ final class RecordWriter {
         }
     }
 
+    private void recordSuccess(PendingRecord entry, BatchResult result) {
+        report.recordSuccess(entry.record, result.version(), result.unchanged());
+        if (!result.unchanged()) {
+            appliedVersions.addVersion(entry.record.workspaceId(), result.version());
+        }
+        if (entry.record.origin() == Origin.FILE && result.replaced() != null) {
+            report.recordReplacement(entry.document.documentId(), result.replaced());
+        }
+    }
+
+    /** Returns true if nothing orders {@code entry} against the stored document, which can therefore be newer. */
+    private boolean isUnorderedCopy(PendingRecord entry) {
+        return entry.record.origin() == Origin.EXPORT && !options.overwrite() && entry.document.sourceVersion() == null;
+    }
+
+    private boolean conflictsWithEarlierLine(PendingRecord entry) {
+        Long storedVersion = entry.getResult().storedVersion();
+        return isUnorderedCopy(entry)
+                && storedVersion != null
+                && appliedVersions.containsVersion(entry.record.workspaceId(), storedVersion);
+    }
+
+    private boolean needsRestriction(PendingRecord entry) {
+        return !entry.restrictionSent
+                && CONTENT_REFUSALS.contains(entry.getResult().status())
+                && entry.record.document().readers() != null
+                && !isUnorderedCopy(entry);
+    }
+
     private static boolean hasRestrictedReaders(DocumentRecord document) {
         return document.readers() != null && !document.readers().contains("*");
-    }
-
-    /**
-     * A restore applies whole or not at all, so the readers of one that got 409 are sent in an ordinary write. Its source version
-     * makes it idempotent, and keeps it from replacing newer fields.
-     */
-    private void patchReaders(long ifDeletedVersion, List<PendingRecord> entries) {
-        List<PendingRecord> writes = new ArrayList<>();
-        List<PendingRecord> patches = new ArrayList<>();
-        entries.forEach(entry -> (equalsOnePut(entry.document) ? writes : patches).add(entry));
-        List<BatchResult> probeResults = client.writeBatch(
-                patches.stream().map(RecordWriter::createTextProbe).toList(), ifDeletedVersion);
-        for (int index = 0; index < patches.size(); index++) {
-            BatchResult result = probeResults.get(index);
-            PendingRecord entry = patches.get(index);
-            // After a conflict, a field differs at an equal source version, so either value can be the replaced one.
-            if (STALE_SOURCE_VERSION.equals(result.code())
-                    && Objects.requireNonNull(entry.restoreConflict).code().equals(STALE_SOURCE_VERSION)) {
-                writes.add(entry);
-            } else if (result.status() == 409 || result.isAcknowledged()) {
-                entry.result = BatchResult.ofProblem(new Problem(
-                        412, "version_mismatch", "a stored field can be older than the record's", false, null));
-            } else {
-                recordResult(entry, result);
-            }
-        }
-        List<BatchResult> results = client.writeBatch(
-                writes.stream().map(RecordWriter::createReadersPatch).toList(), ifDeletedVersion);
-        for (int index = 0; index < writes.size(); index++) {
-            recordResult(writes.get(index), results.get(index));
-        }
-    }
-
-    private static boolean equalsOnePut(DocumentRecord document) {
-        return !document.deleted() && document.fieldSources() == null;
-    }
-
-    /**
-     * Returns a put whose condition fails. It gets {@code stale_source_version} only if the stored text, and so the title and the
-     * attributes, are at least as new as all three of the record. Otherwise a patch could show replaced content to new readers.
-     */
-    private static WriteOperation createTextProbe(PendingRecord entry) {
-        long contentSourceVersion = Stream.of("text", "title", "attributes")
-                .mapToLong(fieldName -> getFieldSourceVersion(entry.document, fieldName))
-                .max()
-                .orElseThrow();
-        // The digest must be unique, because the repeat of a stored write that was undone is also stale.
-        DocumentWrite probe = DocumentWrite.ofText("").withTitle("probe " + UUID.randomUUID());
-        return WriteOperation.put(entry.record.workspaceId(), entry.document.documentId(), probe)
-                .withSourceVersion(Math.max(0, contentSourceVersion - 1))
-                .withIfVersion(ImportedWorkspaces.UNREACHABLE_VERSION);
-    }
-
-    /**
-     * A put is replayed whole. Unlike a patch, it replaces an older text together with its readers, sets the readers of a tombstone,
-     * and does not conflict with a later delivery of itself.
-     */
-    private static WriteOperation createReadersPatch(PendingRecord entry) {
-        DocumentRecord document = entry.document;
-        long sourceVersion = getFieldSourceVersion(document, "readers");
-        if (equalsOnePut(document)) {
-            return WriteOperation.put(
-                    entry.record.workspaceId(),
-                    document.documentId(),
-                    new DocumentWrite(
-                            document.text(),
-                            document.title(),
-                            document.readers(),
-                            document.attributes(),
-                            sourceVersion));
-        }
-        return WriteOperation.patch(
-                entry.record.workspaceId(),
-                document.documentId(),
-                DocumentWrite.EMPTY
-                        .withReaders(Objects.requireNonNull(document.readers()))
-                        .withSourceVersion(sourceVersion));
-    }
-
-    /** The gateway has validated {@code field_sources}. An entry is {@code VERSION:DIGEST}, or a word if there is no version. */
-    private static long getFieldSourceVersion(DocumentRecord document, String fieldName) {
-        String source =
-                document.fieldSources() == null ? null : document.fieldSources().get(fieldName);
-        if (source == null) {
-            return Objects.requireNonNullElse(document.sourceVersion(), 0L);
-        }
-        int colonIndex = source.indexOf(':');
-        return colonIndex < 0 ? 0 : Long.parseLong(source.substring(0, colonIndex));
     }
 
     private void recordFailedPatch(PendingRecord entry, Problem restoreConflict) {
@@ -292,89 +214,29 @@ final class RecordWriter {
         }
     }
 
-    /** Learns the version of each new workspace, and the ID under which each page is stored. */
-    private void probeVersions(List<PendingRecord> entries) {
-        List<List<WriteOperation>> probesByEntry =
-                entries.stream().map(entry -> listProbes(entry.record)).toList();
-        List<WriteOperation> probes =
-                probesByEntry.stream().flatMap(List::stream).distinct().toList();
-        List<BatchResult> results = client.writeBatch(probes);
-        Map<WriteOperation, BatchResult> resultsByProbe = new HashMap<>();
-        for (int index = 0; index < probes.size(); index++) {
-            resultsByProbe.put(probes.get(index), results.get(index));
-        }
-        for (int index = 0; index < entries.size(); index++) {
-            applyProbes(entries.get(index), probesByEntry.get(index), resultsByProbe);
-        }
-    }
-
-    private List<WriteOperation> listProbes(ImportRecord.OfDocument record) {
-        Stream<String> documentIds;
-        if (record.equivalentIds().isEmpty()) {
-            documentIds = workspaces.hasVersion(record.workspaceId()) ? Stream.empty() : Stream.of("-");
-        } else {
-            documentIds = Stream.concat(Stream.of(record.document().documentId()), record.equivalentIds().stream());
-        }
-        return documentIds
-                .map(id -> ImportedWorkspaces.createProbe(record.workspaceId(), id))
-                .toList();
-    }
-
-    private void applyProbes(
-            PendingRecord entry, List<WriteOperation> probes, Map<WriteOperation, BatchResult> resultsByProbe) {
-        List<String> liveIds = new ArrayList<>();
-        List<String> restrictedIds = new ArrayList<>();
-        for (WriteOperation probe : probes) {
-            BatchResult result = Objects.requireNonNull(resultsByProbe.get(probe));
-            Long committedVersion = result.committedVersion();
-            if (committedVersion == null) {
-                ImportedWorkspaces.requireProbeSupport(result);
-                entry.result = result;
-                return;
-            }
-            workspaces.recordVersion(probe.workspaceId(), committedVersion);
-            if (Objects.requireNonNullElse(result.liveVersion(), 0L) != 0) {
-                liveIds.add(probe.documentId());
-            } else if (result.retainsReaders()) {
-                restrictedIds.add(probe.documentId());
-            }
-        }
-        entry.probed = true;
-        if (!entry.record.equivalentIds().isEmpty() && !liveIds.isEmpty()) {
-            entry.document = entry.document.withDocumentId(liveIds.removeFirst());
-            liveIds.forEach(id -> report.recordFailure(
-                    entry.record.location(),
-                    "a second document has this name in another Unicode normal form, and is not updated; delete \"" + id
-                            + "\""));
-        } else if (!entry.record.equivalentIds().isEmpty() && !restrictedIds.isEmpty()) {
-            entry.document = entry.document.withDocumentId(restrictedIds.getFirst());
-        }
-    }
-
     private void sendRestores(List<PendingRecord> entries) {
         List<RestoreOperation> operations = new ArrayList<>();
         for (PendingRecord entry : entries) {
-            if (!entry.mayHaveApplied) {
+            Origin origin = entry.record.origin();
+            // The readers of a file, and the replacement of an earlier line, were decided at a particular version.
+            if (!entry.mayHaveApplied && origin != Origin.FILE && !entry.replacesEarlierLine) {
                 entry.ifUnchangedSince = workspaces.getVersion(entry.record.workspaceId());
             }
             entry.ifDeletedVersion = expectedDeletions.getVersion(entry.record.workspaceId());
-            operations.add(
-                    new RestoreOperation(entry.document, overwrite, entry.ifUnchangedSince, entry.ifDeletedVersion));
+            operations.add(new RestoreOperation(
+                    entry.document,
+                    options.overwrite(),
+                    entry.ifUnchangedSince,
+                    entry.ifDeletedVersion,
+                    !options.overwrite() && origin == Origin.EXPORT && !entry.replacesEarlierLine,
+                    !options.overwrite() && origin == Origin.FILE));
         }
         List<BatchResult> results = client.restoreRecords(operations);
         for (int index = 0; index < entries.size(); index++) {
             PendingRecord entry = entries.get(index);
             BatchResult result = results.get(index);
             entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
-            recordResult(entry, result);
-        }
-    }
-
-    private void recordResult(PendingRecord entry, BatchResult result) {
-        entry.result = result;
-        long version = Objects.requireNonNullElse(result.committedVersion(), result.version());
-        if (version != 0) {
-            workspaces.recordVersion(entry.record.workspaceId(), version);
+            workspaces.recordResult(entry, result);
         }
     }
 
@@ -385,6 +247,7 @@ final class RecordWriter {
             return false;
         }
         if (result.committedVersion() != null) {
+            entry.probed = entry.record.origin() != Origin.FILE;
             return !entry.mayHaveApplied && ++entry.mismatchCount < MAX_MISMATCH_COUNT;
         }
         if (result.status() == 410 && result.deletedVersion() != null) {

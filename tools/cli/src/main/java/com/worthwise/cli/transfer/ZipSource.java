@@ -39,10 +39,10 @@ final class ZipSource implements ImportSource {
     private final Charset nameEncoding;
     private final PageFiles pages;
 
-    ZipSource(Path file, Charset encoding, String workspaceId) {
+    ZipSource(Path file, Charset encoding, String workspaceId, String idPrefix) {
         this.file = file;
         nameEncoding = encoding.equals(UTF_8) ? Charset.forName("IBM437") : encoding;
-        pages = new PageFiles(workspaceId, encoding);
+        pages = new PageFiles(workspaceId, encoding, idPrefix);
     }
 
     @Override

@@ -43,7 +43,7 @@ final class ImportSourceTest {
         for (String encoding : List.of("UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE")) {
             Files.writeString(directory.resolve(encoding + ".txt"), "\uFEFF" + TEXT, Charset.forName(encoding));
         }
-        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w", ""));
         assertThat(documents).hasSize(5).containsKey("sub dir/plain.MD");
         assertThat(documents.values()).containsOnly(DocumentWrite.ofText(TEXT).withTitle("Café 𐀀"));
     }
@@ -57,10 +57,10 @@ final class ImportSourceTest {
         Files.createSymbolicLink(directory.resolve("loop"), directory);
         Files.writeString(directory.resolve("image.png"), "");
         Files.writeString(directory.resolve("empty.md"), "");
-        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w", ""));
         assertThat(documents)
                 .isEqualTo(Map.of("empty.md", DocumentWrite.ofText("").withTitle("empty")));
-        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 4, 2, 0, 0));
+        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 4, 2, 0, 0, Map.of()));
         assertThat(errors.toString())
                 .contains(
                         "latin.txt: line 2 is not valid UTF-8",
@@ -72,7 +72,7 @@ final class ImportSourceTest {
     @Test
     void readsGivenEncoding() throws IOException {
         Path file = Files.writeString(directory.resolve("price.txt"), "5 €", Charset.forName("windows-1252"));
-        readSource(new DirectorySource(file, Charset.forName("windows-1252"), "w"));
+        readSource(new DirectorySource(file, Charset.forName("windows-1252"), "w", ""));
         assertThat(documents.get("price.txt").text()).isEqualTo("5 €");
     }
 
@@ -91,7 +91,7 @@ final class ImportSourceTest {
                 {"document_id": "last", "text": "", "readers": []}""";
         Path file = Files.writeString(
                 directory.resolve("in.jsonl"), lines.replace("\n", "\r\n"), StandardCharsets.ISO_8859_1);
-        readSource(new JsonLinesSource(file, StandardCharsets.UTF_8, "w"));
+        readSource(new JsonLinesSource(file, StandardCharsets.UTF_8, "w", false));
         assertThat(documents)
                 .isEqualTo(Map.of(
                         "1",
@@ -113,7 +113,7 @@ final class ImportSourceTest {
     @Test
     void explainsJsonArray() throws IOException {
         readSource(new JsonLinesSource(
-                Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8, "w"));
+                Files.writeString(directory.resolve("in.json"), "[\n  {\n  }\n]"), StandardCharsets.UTF_8, "w", false));
         assertThat(errors.toString()).hasLineCount(1).contains("jq -c '.[]'");
     }
 
@@ -147,7 +147,7 @@ final class ImportSourceTest {
         }
         Files.writeString(directory.resolve("line\nbreak.md"), "");
 
-        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w"));
+        readSource(new DirectorySource(directory, StandardCharsets.UTF_8, "w", ""));
 
         assertThat(documents.keySet())
                 .hasSize(3)
@@ -171,11 +171,11 @@ final class ImportSourceTest {
                                         Map.of("windows\\café.md", text, "windows\\.trash\\a.md", text)),
                         "Part-3.zip", createArchive(UTF_8, Map.of("./語.md", text, "attachment.zip", text))));
 
-        readSource(new ZipSource(Files.write(directory.resolve("export.zip"), archive), UTF_8, "w"));
+        readSource(new ZipSource(Files.write(directory.resolve("export.zip"), archive), UTF_8, "w", ""));
 
         assertThat(documents).containsOnlyKeys("mac/café.md", "windows/café.md", "語.md");
         assertThat(documents.values()).containsOnly(DocumentWrite.ofText(TEXT).withTitle("Café 𐀀"));
-        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 0, 3, 2, 0));
+        assertThat(report.getSummary()).isEqualTo(new ImportReport.Summary(0, 0, 0, 0, 0, 3, 2, 0, Map.of()));
     }
 
     @Test
@@ -184,8 +184,8 @@ final class ImportSourceTest {
                 directory.resolve("cut.zip"),
                 Arrays.copyOf(createArchive(UTF_8, Map.of("a\nb\nc.md", new byte[9])), 60));
 
-        readSource(new ZipSource(file, UTF_8, "w"));
-        readSource(new JsonLinesSource(file, UTF_8, "w"));
+        readSource(new ZipSource(file, UTF_8, "w", ""));
+        readSource(new JsonLinesSource(file, UTF_8, "w", false));
 
         assertThat(errors.toString()).hasLineCount(2).contains("cannot read the zip archive", "the file is not text");
     }
@@ -196,7 +196,7 @@ final class ImportSourceTest {
         int methodOffset = new String(archive, StandardCharsets.ISO_8859_1).indexOf("PK\1\2") + 10;
         archive[methodOffset] = 95;
 
-        readSource(new ZipSource(Files.write(directory.resolve("xz.zip"), archive), UTF_8, "w"));
+        readSource(new ZipSource(Files.write(directory.resolve("xz.zip"), archive), UTF_8, "w", ""));
 
         assertThat(errors.toString()).contains("xz.zip/a.md: ", "XZ is not supported");
     }
@@ -209,7 +209,7 @@ final class ImportSourceTest {
                 """);
         List<ImportRecord> records = new ArrayList<>();
 
-        new JsonLinesSource(file, UTF_8, null).readRecords(records::add, report);
+        new JsonLinesSource(file, UTF_8, null, false).readRecords(records::add, report);
 
         assertThat(records).singleElement().isInstanceOf(ImportRecord.OfWorkspace.class);
     }
