@@ -257,13 +257,27 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
     }
 
-    /** Deletes the replica without asking its group. With {@code onlyIfEmpty}, it keeps one that may hold any data. */
-    void abandonReplica(boolean onlyIfEmpty) {
+    /** Deletes the replica without asking its group, unless it may hold any data. */
+    void deleteIfEmpty() {
         context.loop().execute(() -> {
-            if (!onlyIfEmpty || (getLifecycle().isWaitingEmpty() && damagedState == null)) {
+            if (getLifecycle().isWaitingForMembers() && !mayHoldData()) {
                 closeReplica("its group is gone", () -> owner.deleteAbandonedReplica(this));
             }
         });
+    }
+
+    void quarantineReplica(String reason) {
+        context.loop()
+                .execute(() ->
+                        closeAndQuarantine(reason, createFinalRecord(false, MembershipRecord.getDefaultInstance())));
+    }
+
+    /** Returns the record that remains after this replica has left the node. */
+    ReplicaRecord.Builder createFinalRecord(boolean removed, MembershipRecord membership) {
+        return ReplicaRecord.newBuilder()
+                .setState(removed ? ReplicaRecord.State.REMOVED : ReplicaRecord.State.ABANDONED)
+                .setReplicaId(record.getReplicaId())
+                .setMembershipAtDeletion(membership);
     }
 
     void addMemberHints(List<String> addresses) {
@@ -505,12 +519,31 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
             context.host().environment.halt("the database of a replica failed: " + context.describeReplica(), failure);
             return;
         }
-        boolean flushed = flushDamagedDatabase();
+        boolean flushed = tryFlushDatabase();
         closeReplica("its database is corrupt", () -> owner.rebuildReplica(this, failure, flushed));
     }
 
+    private boolean mayHoldData() {
+        return !context.getContent().isEmpty()
+                || context.log().getLostPosition().getIndex() > 0
+                || Objects.requireNonNull(state).hasApplied(1)
+                || damagedState != null;
+    }
+
+    private void closeAndQuarantine(String reason, ReplicaRecord.Builder finalRecord) {
+        boolean mayHoldData = mayHoldData();
+        boolean flushed = tryFlushDatabase();
+        closeReplica(reason, () -> {
+            if (mayHoldData || owner.hasFirstState(context.groupId())) {
+                owner.quarantineClosedReplica(this, finalRecord, reason, flushed);
+            } else {
+                owner.deleteReplica(this, finalRecord);
+            }
+        });
+    }
+
     /** Returns false if applied entries are missing from the files. A failed compaction prevents every flush. */
-    private boolean flushDamagedDatabase() {
+    private boolean tryFlushDatabase() {
         try {
             if (database != null) {
                 database.flush();
@@ -564,7 +597,17 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
         @Override
         public void handleNotMember(boolean removed, MembershipRecord membership) {
-            closeReplica("it is not a member", () -> owner.deleteReplica(LocalReplica.this, removed, membership));
+            ReplicaRecord.Builder finalRecord = createFinalRecord(removed, membership);
+            // A learner that this process created and no leader added has never acknowledged an entry.
+            boolean unusedLearner = trusted && !removed && context.getContent().isEmpty() && damagedState == null;
+            if (unusedLearner || Removals.isOrdinary(membership, context.getContent())) {
+                closeReplica("it is not a member", () -> owner.deleteReplica(LocalReplica.this, finalRecord));
+            } else {
+                closeAndQuarantine(
+                        "a forced recovery has continued its group on "
+                                + Memberships.listAddresses(membership.getVotersList()),
+                        finalRecord);
+            }
         }
     }
 }

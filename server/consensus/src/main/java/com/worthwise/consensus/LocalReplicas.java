@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's replicas of one kind of group, at most one for each group. Thread-safe, and no method blocks. Futures fail
- * with {@code RpcException}. A replica deletes itself once it learns that a committed membership has removed it.
+ * with {@code RpcException}. A replica deletes itself once it learns that its group has committed its removal. If a
+ * forced recovery has removed it, it moves to the quarantine instead.
  */
 public interface LocalReplicas<S extends StateMachine> {
     /** Returns the state machine of an open replica, serving or not, or null. */
@@ -57,8 +58,8 @@ public interface LocalReplicas<S extends StateMachine> {
     /** Returns the groups, of any kind, of which the node has a database and no record. */
     List<Long> listUnrecordedGroupIds();
 
-    /** Starts to delete a database without a record. A majority must have confirmed a membership without this node. */
-    void deleteUnrecordedDatabase(long groupId);
+    /** Starts to quarantine a database without a record. A majority must have confirmed a membership without this node. */
+    void quarantineUnrecordedDatabase(long groupId);
 
     /**
      * Starts to delete a replica that has neither log nor state, and that no member has supplied with either. It is safe to call
@@ -66,8 +67,13 @@ public interface LocalReplicas<S extends StateMachine> {
      */
     void deleteReplicaIfEmpty(long groupId);
 
-    /** Starts to delete a replica of a child whose split, with everything after it, a forced recovery has discarded. */
-    void deleteSupersededReplica(long groupId);
+    /**
+     * Closes the replica without asking its group, and keeps its databases and log until an operator deletes or restores them.
+     * A replica without data is deleted. Completes once the node has no replica of the group.
+     *
+     * @param reason a clause for operators, such as "a forced recovery has discarded its split"
+     */
+    CompletableFuture<?> quarantineReplica(long groupId, String reason);
 
     /**
      * Makes the reachable replica with the best log the only voter of the group, with all of its entries committed. This

@@ -2,6 +2,9 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.QuarantineRequest;
+import com.worthwise.consensus.message.QuarantineResponse;
+import com.worthwise.consensus.message.QuarantinedReplica;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
@@ -38,22 +41,27 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hosts the Raft groups of a node on one write-ahead log. Thread-safe. */
 public final class RaftHost {
     public static final long CONTROLLER_GROUP_ID = ReplicaContext.CONTROLLER_GROUP_ID;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
     private static final Duration WAL_SIZING_INTERVAL = Duration.ofSeconds(1);
 
     private final ReplicaFiles files;
     private final HostContext host;
     private final Map<Long, LocalReplica<?>> replicasByGroupId = new ConcurrentSkipListMap<>();
     private final Map<Long, ReplicaLog> unopenedLogsByGroupId = new TreeMap<>();
+    private final Map<LongPredicate, ReplicaSet<?>> replicaSetsByGroupFilter = new ConcurrentHashMap<>();
     private volatile Consumer<String> reportRequestListener = _ -> {};
 
     /** Replays the write-ahead log, so it blocks on the disk. */
@@ -179,6 +187,42 @@ public final class RaftHost {
                         host.environment.getBackgroundExecutor());
     }
 
+    /** Returns the replicas that wait for an operator's decision, in the order of their names. Does not block. */
+    public List<QuarantinedReplica> listQuarantinedReplicas() {
+        return files.quarantine.listReplicas();
+    }
+
+    private CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
+        CompletableFuture<?> action = switch (request.getActionCase()) {
+            case RESTORED_NAME -> restoreQuarantinedReplica(request.getRestoredName());
+            case DELETED_NAME ->
+                CompletableFuture.runAsync(
+                        () -> deleteQuarantinedReplica(request.getDeletedName()),
+                        host.environment.getBackgroundExecutor());
+            case ACTION_NOT_SET -> CompletableFuture.completedFuture(true);
+        };
+        return action.thenApply(_ -> QuarantineResponse.newBuilder()
+                .addAllReplicas(listQuarantinedReplicas())
+                .build());
+    }
+
+    private CompletableFuture<?> restoreQuarantinedReplica(String name) {
+        long groupId = files.quarantine.getReplica(name).getGroupId();
+        return replicaSetsByGroupFilter.entrySet().stream()
+                .filter(entry -> entry.getKey().test(groupId))
+                .findAny()
+                .orElseThrow(() -> new RpcException(RpcStatus.UNAVAILABLE, "the node is starting"))
+                .getValue()
+                .restoreReplica(name);
+    }
+
+    private void deleteQuarantinedReplica(String name) {
+        synchronized (files) {
+            files.quarantine.deleteReplica(name);
+        }
+        LOGGER.warn("an operator has deleted the quarantined replica {}", name);
+    }
+
     private <S extends StateMachine> LocalReplicas<S> openReplicas(
             LongPredicate groupIds, StateMachineFactory<S> factory) {
         ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory, replicasByGroupId);
@@ -190,6 +234,7 @@ public final class RaftHost {
             });
             unopenedLogsByGroupId.keySet().removeIf(groupIds::test);
         }
+        replicaSetsByGroupFilter.put(groupIds, replicas);
         return replicas;
     }
 
@@ -207,6 +252,7 @@ public final class RaftHost {
         transport.registerHandler(
                 ConsensusMethods.READ_ROWS,
                 request -> getReplica(request.getGroupId()).readRows(request.getQuery()));
+        transport.registerHandler(ConsensusMethods.MANAGE_QUARANTINE, this::manageQuarantine);
         transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());
         transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,

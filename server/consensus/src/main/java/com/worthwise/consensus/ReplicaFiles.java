@@ -30,10 +30,13 @@ final class ReplicaFiles {
     /** Holds the first state of a split's child until the replica that existed before the split has adopted it. */
     private static final String FIRST_STATE_DIRECTORY = "raft/split";
 
+    private static final List<String> DATABASE_PARENTS =
+            List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY, FIRST_STATE_DIRECTORY);
     private static final String TRASH_NAME = "deleted";
     /** Where a split prepares the database of its child. */
     static final String STAGING_PATH = DATABASE_DIRECTORY + "/staging";
 
+    final Quarantine quarantine;
     private final Disk disk;
     private final NavigableMap<Long, ReplicaRecord> recordsByGroupId = new ConcurrentSkipListMap<>();
     private final Set<Long> unrecordedGroupIds = new ConcurrentSkipListSet<>();
@@ -54,7 +57,16 @@ final class ReplicaFiles {
             }
         }
         disk.deletePath(STAGING_PATH);
-        for (String parent : List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY, FIRST_STATE_DIRECTORY)) {
+        quarantine = new Quarantine(disk);
+        recordsByGroupId.forEach((groupId, record) -> {
+            if (record.getState() == ReplicaRecord.State.LIVE) {
+                quarantine.deleteIfUnused(Quarantine.formatName(groupId, record.getLogId()));
+                quarantine.deleteIfUnused(record.getQuarantineName());
+            } else if (!record.getQuarantineName().isEmpty()) {
+                moveDatabasesToQuarantine(groupId, record.getQuarantineName());
+            }
+        });
+        for (String parent : DATABASE_PARENTS) {
             disk.deletePath(parent + "/" + TRASH_NAME);
             for (long groupId : listGroupIds(parent)) {
                 ReplicaRecord record = findRecord(groupId);
@@ -100,6 +112,34 @@ final class ReplicaFiles {
         return List.copyOf(unrecordedGroupIds);
     }
 
+    /** Moves every database of the group into the quarantine directory {@code name}. None may be open. */
+    void moveDatabasesToQuarantine(long groupId, String name) {
+        for (String parent : DATABASE_PARENTS) {
+            if (listGroupIds(parent).contains(groupId)) {
+                disk.renamePath(
+                        parent + "/" + Long.toUnsignedString(groupId),
+                        Quarantine.getPath(name) + "/" + getFileName(parent));
+            }
+        }
+        firstStateGroupIds.remove(groupId);
+    }
+
+    /** Reverses {@link #moveDatabasesToQuarantine}, for a group without a database. */
+    void moveDatabasesFromQuarantine(long groupId, String name) {
+        for (String parent : DATABASE_PARENTS) {
+            if (disk.listDirectory(Quarantine.getPath(name)).contains(getFileName(parent))) {
+                disk.renamePath(
+                        Quarantine.getPath(name) + "/" + getFileName(parent),
+                        parent + "/" + Long.toUnsignedString(groupId));
+            }
+        }
+        firstStateGroupIds.addAll(listGroupIds(FIRST_STATE_DIRECTORY));
+    }
+
+    private static String getFileName(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
     /** Deletes every database of the group. None may be open. */
     void deleteAllDatabases(long groupId) {
         deleteDatabase(groupId);
@@ -129,7 +169,7 @@ final class ReplicaFiles {
      * Moves the group's closed database, if it has one, to {@link #getDamagedPath}. If that path is taken, the database
      * is the unfinished replacement of the one there, and is deleted.
      */
-    void quarantineDatabase(long groupId) {
+    void markDatabaseDamaged(long groupId) {
         if (hasDamagedDatabase(groupId)) {
             deleteDatabase(groupId);
         } else if (listGroupIds(DATABASE_DIRECTORY).contains(groupId)) {

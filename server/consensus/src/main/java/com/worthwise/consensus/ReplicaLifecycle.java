@@ -59,7 +59,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
         void handleStatus(ReplicaStatus status);
 
-        /** The replica must be deleted. */
+        /** The replica must be deleted or quarantined. */
         void handleNotMember(boolean removed, MembershipRecord membership);
     }
 
@@ -247,13 +247,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         new StandingCheck(extraAddresses, ifKept).start();
     }
 
-    /** Returns true if the replica waits under the restart rule with no log and no usable state, and can found no group. */
-    boolean isWaitingEmpty() {
-        return restartRule != null
-                && content.isEmpty()
-                && context.log().getLostPosition().getIndex() == 0
-                && !state.hasApplied(1)
-                && record.getInitialMembersCount() == 0;
+    /** Returns true if the replica waits under the restart rule, and can found no group. */
+    boolean isWaitingForMembers() {
+        return restartRule != null && record.getInitialMembersCount() == 0;
     }
 
     /** Adds nodes to ask. All the members that an old disk knows can have left the cluster. */

@@ -2,7 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Member;
-import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.message.QuarantinedReplica;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
@@ -172,17 +172,18 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     @Override
-    public void deleteUnrecordedDatabase(long groupId) {
+    public void quarantineUnrecordedDatabase(long groupId) {
         changeInBackground(() -> {
-            if (files.findRecord(groupId) == null) {
+            if (files.listUnrecordedGroupIds().contains(groupId)) {
                 // The record keeps a later replica from counting as the node's first one.
-                files.writeRecord(
-                        groupId,
-                        ReplicaRecord.newBuilder()
-                                .setState(ReplicaRecord.State.ABANDONED)
-                                .build());
-                files.deleteAllDatabases(groupId);
-                LOGGER.info("deleted a database without a record, whose group has other members: group={}", groupId);
+                moveToQuarantine(
+                        QuarantinedReplica.newBuilder()
+                                .setName(Quarantine.formatName(groupId, random.nextLong()))
+                                .setGroupId(groupId)
+                                .setReason("its replica record was lost, and its group has other members")
+                                .build(),
+                        List.of(),
+                        ReplicaRecord.newBuilder().setState(ReplicaRecord.State.ABANDONED));
             }
             return true;
         });
@@ -190,12 +191,53 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
 
     @Override
     public void deleteReplicaIfEmpty(long groupId) {
-        Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(replica -> replica.abandonReplica(true));
+        Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(LocalReplica::deleteIfEmpty);
     }
 
     @Override
-    public void deleteSupersededReplica(long groupId) {
-        Optional.ofNullable(replicasByGroupId.get(groupId)).ifPresent(replica -> replica.abandonReplica(false));
+    public CompletableFuture<?> quarantineReplica(long groupId, String reason) {
+        return changeInBackground(() -> Optional.ofNullable(replicasByGroupId.get(groupId)))
+                .thenCompose(replica -> {
+                    if (replica.isEmpty()) {
+                        return CompletableFuture.completedFuture(true);
+                    }
+                    replica.get().quarantineReplica(reason);
+                    // A replica that was closing for another reason can have been opened again.
+                    return replica.get()
+                            .closeFuture
+                            .thenCompose(_ -> quarantineReplica(groupId, reason).thenApply(_ -> true));
+                });
+    }
+
+    /** Makes the quarantined replica {@code name} a stored one again, which starts under the restart rule. */
+    CompletableFuture<?> restoreReplica(String name) {
+        return changeInBackground(() -> {
+            QuarantinedReplica quarantined = files.quarantine.getReplica(name);
+            long groupId = quarantined.getGroupId();
+            if (replicasByGroupId.containsKey(groupId)
+                    || files.listUnrecordedGroupIds().contains(groupId)) {
+                throw new RpcException(
+                        RpcStatus.REJECTED,
+                        "cannot restore " + name + ", since the node has another replica of group " + groupId);
+            }
+            List<WalRecord> logRecords = files.quarantine.readLog(quarantined);
+            ReplicaRecord record = quarantined.getRecord().toBuilder()
+                    .setLogId(random.nextLong())
+                    .setQuarantineName(name)
+                    .build();
+            ReplicaLog log = createLog(record);
+            log.importRecords(logRecords);
+            // After a crash, the first record returns the databases to the quarantine.
+            files.writeRecord(
+                    groupId,
+                    record.toBuilder().setState(ReplicaRecord.State.ABANDONED).build());
+            files.moveDatabasesFromQuarantine(groupId, name);
+            files.writeRecord(groupId, record);
+            files.quarantine.deleteIfUnused(name);
+            LOGGER.warn("an operator has restored the quarantined replica {}", name);
+            openReplica(groupId, record, log, false);
+            return true;
+        });
     }
 
     @Override
@@ -309,7 +351,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                 return;
             }
             // A database is here if its record was corrupt, and can have later writes.
-            files.quarantineDatabase(groupId);
+            files.markDatabaseDamaged(groupId);
             boolean trustedStart = trusted && previous == null && !files.hasDamagedDatabase(groupId);
             ReplicaRecord record = createRecord(groupId, self.getReplicaId(), Memberships.listAddresses(members))
                     .build();
@@ -363,11 +405,9 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         LOGGER.error("rebuilding a replica whose database is corrupt: {}", closed.context.describeReplica(), cause);
         host.metrics.corruptions.increment();
         synchronized (files) {
-            files.quarantineDatabase(closed.getGroupId());
+            files.markDatabaseDamaged(closed.getGroupId());
             if (!stopped) {
-                ReplicaLog log = flushed
-                        ? closed.context.log()
-                        : closed.context.log().reloadLog(new LogContent(host.retainedBytes));
+                ReplicaLog log = getCompleteLog(closed, flushed);
                 openReplica(closed.getGroupId(), closed.record, log, flushed && closed.isTrusted());
             }
         }
@@ -385,23 +425,55 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         }
     }
 
-    /** Deletes a closed replica. Its record stays, so that starting replicas still learn of {@code membership}. */
-    void deleteReplica(LocalReplica<S> closed, boolean removed, MembershipRecord membership) {
+    /** Deletes a closed replica. {@code finalRecord} stays, so that starting replicas still learn of its membership. */
+    void deleteReplica(LocalReplica<S> closed, ReplicaRecord.Builder finalRecord) {
         LOGGER.info("deleting a replica that is not a member: {}", closed.context.describeReplica());
         long groupId = closed.getGroupId();
         synchronized (files) {
-            files.writeRecord(
-                    groupId,
-                    ReplicaRecord.newBuilder()
-                            .setState(removed ? ReplicaRecord.State.REMOVED : ReplicaRecord.State.ABANDONED)
-                            .setReplicaId(closed.record.getReplicaId())
-                            .setMembershipAtDeletion(membership)
-                            .build());
-            closed.context.log().releaseResources();
+            files.writeRecord(groupId, finalRecord.build());
             files.deleteAllDatabases(groupId);
-            nodeReplicasByGroupId.remove(groupId);
-            replicasByGroupId.remove(groupId);
+            releaseReplica(groupId, closed.context.log());
         }
+    }
+
+    /** Like {@link #deleteReplica}, but keeps the data. {@code flushed} is as in {@link #rebuildReplica}. */
+    void quarantineClosedReplica(
+            LocalReplica<S> closed, ReplicaRecord.Builder finalRecord, String reason, boolean flushed) {
+        long groupId = closed.getGroupId();
+        synchronized (files) {
+            ReplicaLog log = getCompleteLog(closed, flushed);
+            moveToQuarantine(
+                    QuarantinedReplica.newBuilder()
+                            .setName(Quarantine.formatName(groupId, log.getLogId()))
+                            .setGroupId(groupId)
+                            .setReason(reason)
+                            .setLast(log.getContent().getLastPosition())
+                            .setRecord(closed.record)
+                            .build(),
+                    log.exportRecords(),
+                    finalRecord);
+            releaseReplica(groupId, log);
+        }
+    }
+
+    private void moveToQuarantine(
+            QuarantinedReplica replica, List<WalRecord> logRecords, ReplicaRecord.Builder finalRecord) {
+        files.quarantine.storeReplica(replica, logRecords);
+        files.writeRecord(
+                replica.getGroupId(),
+                finalRecord.setQuarantineName(replica.getName()).build());
+        files.moveDatabasesToQuarantine(replica.getGroupId(), replica.getName());
+        LOGGER.warn("quarantined a replica, since {}: name={}", replica.getReason(), replica.getName());
+    }
+
+    private ReplicaLog getCompleteLog(LocalReplica<S> closed, boolean flushed) {
+        return flushed ? closed.context.log() : closed.context.log().reloadLog(new LogContent(host.retainedBytes));
+    }
+
+    private void releaseReplica(long groupId, ReplicaLog log) {
+        log.releaseResources();
+        nodeReplicasByGroupId.remove(groupId);
+        replicasByGroupId.remove(groupId);
     }
 
     /** Deletes a closed replica that no membership has removed, unless its parent has just supplied its first state. */
@@ -410,7 +482,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
             if (hasFirstState(closed.getGroupId())) {
                 installFirstState(closed);
             } else {
-                deleteReplica(closed, false, closed.record.getMembershipAtDeletion());
+                deleteReplica(closed, closed.createFinalRecord(false, closed.record.getMembershipAtDeletion()));
             }
         }
     }
@@ -418,7 +490,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     private void createEmptyReplica(long groupId, ReplicaRecord.Builder builder, boolean trusted) {
         ReplicaRecord record = builder.build();
         // A database is here if its record was corrupt.
-        files.quarantineDatabase(groupId);
+        files.markDatabaseDamaged(groupId);
         if (files.findRecord(groupId) == null && !files.hasDamagedDatabase(groupId)) {
             host.newChildren.addFirstLog(record.getLogId());
         }

@@ -117,7 +117,8 @@ final class RaftCluster {
             @Override
             public RowFormat getRowFormat() {
                 return new RowFormat(
-                        StoredFormat.LOG_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
+                        StoredFormat.LOG_ROWS,
+                        Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
             }
 
             @Override

@@ -305,7 +305,7 @@ public final class ControllerService implements RoleService {
                         if (Collections.disjoint(
                                 status.getControllerVoterNamesList(),
                                 List.of(link.getNode().getName(), environment.getAddress()))) {
-                            getReplicas().deleteUnrecordedDatabase(GROUP_ID);
+                            getReplicas().quarantineUnrecordedDatabase(GROUP_ID);
                         }
                     });
         }

@@ -107,6 +107,7 @@ final class NodeRegistry {
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
+        node.quarantinedReplicaNames = heartbeat.getQuarantinedReplicasList();
         node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);
         if (nowMillis < Math.min(node.stableAtMillis, node.returnMillis + MAX_CATCH_UP_MILLIS) && node.isCatchingUp()) {
             node.stableAtMillis = Math.max(node.stableAtMillis, nowMillis + balanceDelayMillis);

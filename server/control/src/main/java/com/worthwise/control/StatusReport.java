@@ -79,6 +79,7 @@ final class StatusReport {
                                     registry.getHealth(address).isUp()
                                             ? node.traffic
                                             : NodeTraffic.getDefaultInstance())
+                            .addAllQuarantinedReplicas(node.quarantinedReplicaNames)
                             .setFreeDiskBytes(node.freeDiskBytes)
                             .setTotalDiskBytes(node.totalDiskBytes);
                 });

@@ -7,6 +7,7 @@ import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class TrackedNode {
 
     long freeDiskBytes;
     long totalDiskBytes;
+    List<String> quarantinedReplicaNames = List.of();
     NodeTraffic traffic = NodeTraffic.getDefaultInstance();
     ErasureStatus erasure = ErasureStatus.getDefaultInstance();
 

@@ -114,7 +114,7 @@ public final class LogService implements RoleService {
                     ? ReadConfirmation.getDefaultInstance()
                     : replica.getGroup().createReadConfirmation();
         });
-        reconciler = new ReplicaReconciler(nodeContext, getReplicas());
+        reconciler = new ReplicaReconciler(nodeContext, raftHost, getReplicas());
         nodeContext.controllerLink().addParticipant(reconciler);
         nodeContext.controllerLink().addParticipant(leaderDelays);
         nodeContext.controllerLink().addParticipant(new ControllerLink.Participant() {
@@ -148,6 +148,8 @@ public final class LogService implements RoleService {
                             ? new ClosedReplica("log partition " + status.groupId(), KeyRanges.ALL_KEYS)
                             : replica.getEraser());
         }
+        raftHost.listQuarantinedReplicas()
+                .forEach(replica -> targets.add(new QuarantinedFiles(replica.getName(), environment.getAddress())));
         targets.add(new WalEraser(raftHost, environment.getTimer()));
         return targets;
     }

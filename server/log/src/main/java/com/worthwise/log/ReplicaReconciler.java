@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
@@ -38,6 +39,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeContext context;
+    private final RaftHost raftHost;
     private final LocalReplicas<PartitionReplica> replicas;
     /** For each partition that differed in the last response, the time of the next action. */
     private Map<Long, Long> recoveryMillisByPartition = new HashMap<>();
@@ -47,7 +49,8 @@ final class ReplicaReconciler implements ControllerLink.Participant {
     private long nextDatabaseCheckMillis = Long.MIN_VALUE;
     private volatile boolean assignedReplicasPresent;
 
-    ReplicaReconciler(NodeContext context, LocalReplicas<PartitionReplica> replicas) {
+    ReplicaReconciler(NodeContext context, RaftHost raftHost, LocalReplicas<PartitionReplica> replicas) {
+        this.raftHost = raftHost;
         this.context = context;
         this.replicas = replicas;
     }
@@ -59,6 +62,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
 
     @Override
     public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        raftHost.listQuarantinedReplicas().forEach(replica -> heartbeat.addQuarantinedReplicas(replica.getName()));
         for (ReplicaStatus status : replicas.listStatuses()) {
             PartitionReplica replica = replicas.findStateMachine(status.groupId());
             heartbeat.addPartitionReplicas(
@@ -165,7 +169,9 @@ final class ReplicaReconciler implements ControllerLink.Participant {
             if (KeyRanges.containsKey(owner.getRange(), startKey)
                     && PartitionEpochs.hasLaterRecovery(owner.getEpoch(), local.getEpoch())
                     && !local.getLostVersionsList().containsAll(owner.getLostVersionsList())) {
-                replicas.deleteSupersededReplica(partitionId);
+                replicas.quarantineReplica(
+                        partitionId,
+                        "a forced recovery of partition " + owner.getPartitionId() + " has discarded its split");
             }
         });
     }
@@ -183,7 +189,7 @@ final class ReplicaReconciler implements ControllerLink.Participant {
                         if (response.getPartition().getPartitionId() == partitionId
                                 && !response.getMemberAddressesList()
                                         .contains(context.environment().getAddress())) {
-                            replicas.deleteUnrecordedDatabase(partitionId);
+                            replicas.quarantineUnrecordedDatabase(partitionId);
                         }
                     });
         }

@@ -19,7 +19,7 @@ record UnusedReplicaFiles(Disk disk, List<String> replicaDirectories, List<Strin
     static List<ErasureTarget> findLogFiles(Disk disk) {
         return findFiles(
                 disk,
-                List.of("raft/state", "raft/damaged", "raft/split"),
+                List.of("raft/state", "raft/damaged", "raft/split", "raft/quarantine"),
                 List.of("raft/wal", "raft/wal-spare", "raft/wal-salvage"));
     }
 

@@ -7,6 +7,7 @@ import com.worthwise.cli.cluster.CertificatesCommand;
 import com.worthwise.cli.cluster.ClusterCommand;
 import com.worthwise.cli.cluster.ConfigCommand;
 import com.worthwise.cli.cluster.NodeCommand;
+import com.worthwise.cli.cluster.QuarantineCommand;
 import com.worthwise.cli.cluster.RecoverCommand;
 import com.worthwise.cli.demo.DemoCommand;
 import com.worthwise.cli.document.DeleteCommand;
@@ -64,7 +65,8 @@ public final class WorthwiseMain {
             OperationCommand.Compact.class,
             KeyCommand.class,
             CertificatesCommand.class,
-            RecoverCommand.class);
+            RecoverCommand.class,
+            QuarantineCommand.class);
 
     @Option(
             names = {"-h", "--help"},

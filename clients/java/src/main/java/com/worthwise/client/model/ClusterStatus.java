@@ -14,7 +14,12 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
             String name,
             List<String> roles,
             String state,
-            @Nullable String address) {}
+            @Nullable String address,
+            List<String> quarantinedReplicas) {
+        public Node {
+            quarantinedReplicas = quarantinedReplicas == null ? List.of() : quarantinedReplicas;
+        }
+    }
 
     /** {@code leader} is a node name, or null where the store has none. */
     public record Shard(

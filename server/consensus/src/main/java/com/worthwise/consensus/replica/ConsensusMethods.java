@@ -7,6 +7,8 @@ import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
 import com.worthwise.consensus.message.Keepalive;
+import com.worthwise.consensus.message.QuarantineRequest;
+import com.worthwise.consensus.message.QuarantineResponse;
 import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.message.ReadRowsRequest;
@@ -47,6 +49,9 @@ public final class ConsensusMethods {
             new RpcMethod<>(121, "raft_run_recovery_step", RecoveryStep.parser(), Empty.parser());
     public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
             new RpcMethod<>(110, "raft_read_rows", ReadRowsRequest.parser(), ReadRowsResponse.parser());
+
+    public static final RpcMethod<QuarantineRequest, QuarantineResponse> MANAGE_QUARANTINE =
+            new RpcMethod<>(130, "raft_manage_quarantine", QuarantineRequest.parser(), QuarantineResponse.parser());
 
     private ConsensusMethods() {}
 }

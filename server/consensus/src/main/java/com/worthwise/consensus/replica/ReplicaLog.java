@@ -62,14 +62,7 @@ public final class ReplicaLog {
         emptyContent.finishReplay();
         if (!emptyContent.coversPosition(content.getLastPosition())) {
             // The WAL has been damaged since the start, so the heap has the only local copy of the log's end.
-            List<WalRecord> records = new ArrayList<>();
-            records.add(WalRecord.newBuilder()
-                    .setSnapshot(content.getSnapshot())
-                    .setHardState(createHardState(content.getTerm()))
-                    .build());
-            content.listEntriesAfter(content.getSnapshotIndex())
-                    .forEach(entry -> records.add(createEntryRecord(entry).build()));
-            wal.getSalvage().storeRecords(logId, records);
+            wal.getSalvage().storeRecords(logId, listContentRecords());
         }
         content.discardAllEntries();
         return new ReplicaLog(wal, logId, emptyContent, wal.getPinnedSegment(logId));
@@ -239,10 +232,40 @@ public final class ReplicaLog {
         runWhenDurable(() -> wal.advancePin(logId, checkpoint.segmentNumber()));
     }
 
+    /** Returns the records of the log, followed by its salvaged records, of which the first has a lost position. */
+    public List<WalRecord> exportRecords() {
+        List<WalRecord> records = listContentRecords();
+        records.addAll(salvaged.listRecords(logId));
+        return records;
+    }
+
+    /** Fills this empty log with a result of {@link #exportRecords}, and blocks until that is durable. */
+    public void importRecords(List<WalRecord> records) {
+        List<WalRecord> contentRecords =
+                records.stream().takeWhile(record -> !record.hasLostPosition()).toList();
+        contentRecords.forEach(record -> appendRecord(record.toBuilder()));
+        List<WalRecord> salvagedRecords = records.subList(contentRecords.size(), records.size());
+        if (salvagedRecords.getFirst().getLostPosition().getIndex() > 0) {
+            storeSalvagedRecords(salvagedRecords);
+        }
+        syncNow();
+    }
+
     /** Frees the heap and the WAL segments of a deleted replica. */
     public void releaseResources() {
         content.discardAllEntries();
         wal.removePin(logId);
+    }
+
+    private List<WalRecord> listContentRecords() {
+        List<WalRecord> records = new ArrayList<>();
+        records.add(WalRecord.newBuilder()
+                .setSnapshot(content.getSnapshot())
+                .setHardState(createHardState(content.getTerm()))
+                .build());
+        content.listEntriesAfter(content.getSnapshotIndex())
+                .forEach(entry -> records.add(createEntryRecord(entry).build()));
+        return records;
     }
 
     private void storeSalvagedRecords(List<WalRecord> records) {

@@ -90,7 +90,7 @@ public final class SalvagedLog {
     }
 
     /** Returns records from which {@link #addRecord} builds an equal log. */
-    List<WalRecord> listRecords(long logId) {
+    public List<WalRecord> listRecords(long logId) {
         WalRecord summary = WalRecord.newBuilder()
                 .setLogId(logId)
                 .setLostPosition(lastPosition)

@@ -75,6 +75,7 @@ final class StatusJson {
         json.writeStringField("failure_domain", node.getFailureDomain());
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
         json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
+        JsonOutput.writeStringsField(json, "quarantined_replicas", status.getQuarantinedReplicasList());
         writeTraffic(json, status.getTraffic());
     }
 

@@ -49,7 +49,11 @@ public final class StatusCommand extends ClientCommand {
                     Math.round(100 * operation.progress()) + "%",
                     Objects.toString(operation.detail(), "")));
         }
-        return Stream.of(nodes, shards, operations)
+        List<List<String>> quarantined = new ArrayList<>(List.of(List.of("QUARANTINED_REPLICA", "NODE")));
+        status.nodes()
+                .forEach(node ->
+                        node.quarantinedReplicas().forEach(name -> quarantined.add(List.of(name, node.name()))));
+        return Stream.of(nodes, shards, operations, quarantined)
                         .filter(table -> table.size() > 1)
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
