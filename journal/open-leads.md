@@ -38,8 +38,6 @@ been shown are in the [README](../README.md#known-issues).
 - By reading, `CandidateJoin.readRows` adds up the reservations of its retries, so a search may get 413 below 60 MiB.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
-- `GET /v1/admin/keys` failed once on a saturated machine, right after 140 large keys were created and revoked. Its status was not recorded.
-  140 listings during such a rotation on 2 cores all succeeded within 0.7 s. By reading, it gets a retryable 503 if four attempts of 2 s each fail to fetch the 4 MiB list.
 
 ## Fixes that no independent tester has attacked on real processes
 

@@ -54,6 +54,18 @@ final class ApiKeyRegistry {
                 .removeIf(heartbeat -> context.getNowMillis() - heartbeat.receivedMillis > UNREGISTERED_TIMEOUT_MILLIS);
     }
 
+    CompletableFuture<ApiKey> getApiKey(String keyId) {
+        return context.readLinearizably(() -> context.state.findApiKey(keyId).orElse(ApiKey.getDefaultInstance()));
+    }
+
+    /** Returns the keys that changed after {@code knownVersion}, which is 0 or a directory version that this leader sent. Revoked keys are tombstones. */
+    List<ApiKey> listDirectoryKeys(long knownVersion) {
+        return context.state.getApiKeys().stream()
+                .filter(key -> knownVersion == 0 || context.state.getApiKeyVersion(key.getKeyId()) > knownVersion)
+                .map(key -> key.getRevoked() ? ApiKeys.createTombstone(key) : key)
+                .toList();
+    }
+
     CompletableFuture<ApiKeyHolders> putApiKey(ApiKey key) {
         if (key.getKeyId().isEmpty()) {
             throw new RpcException(RpcStatus.REJECTED, "key_id is empty");
@@ -62,9 +74,9 @@ final class ApiKeyRegistry {
             reserveBytes(key);
         }
         // A node that restores a revocation has only its tombstone.
-        ApiKey stored = context.state.getApiKeys().stream()
-                .filter(known -> known.getRevoked() && known.getKeyId().equals(key.getKeyId()))
-                .findFirst()
+        ApiKey stored = context.state
+                .findApiKey(key.getKeyId())
+                .filter(ApiKey::getRevoked)
                 .orElse(key);
         return context.proposeCommand(ControllerCommand.newBuilder().setApiKey(stored))
                 .thenCompose(_ -> sendToDrainedGateways(stored))

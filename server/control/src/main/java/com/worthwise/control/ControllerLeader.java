@@ -183,6 +183,10 @@ final class ControllerLeader {
         return context.readLinearizably(() -> operations.getStatus(request.getOperationId()));
     }
 
+    CompletableFuture<ApiKey> getApiKey(ApiKey request) {
+        return apiKeys.getApiKey(request.getKeyId());
+    }
+
     CompletableFuture<ApiKeyHolders> putApiKey(ApiKey key) {
         return apiKeys.putApiKey(key);
     }
@@ -243,7 +247,7 @@ final class ControllerLeader {
         ClusterDirectory.Builder directory = ClusterDirectory.newBuilder()
                 .setVersion(version)
                 .setIncremental(incremental)
-                .addAllApiKeys(context.state.getApiKeys());
+                .addAllApiKeys(apiKeys.listDirectoryKeys(incremental ? knownVersion : 0));
         context.state.getNodes().stream()
                 .filter(node -> !node.getDrained())
                 .forEach(node -> directory.addNodeAddresses(node.getNode().getAddress()));

@@ -94,6 +94,7 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.START_OPERATION, ControllerLeader::startOperation);
         registerLeaderHandler(ControlMethods.GET_OPERATION, ControllerLeader::getOperation);
         registerLeaderHandler(ControlMethods.RESOLVE_MODEL, ControllerLeader::resolveModel);
+        registerLeaderHandler(ControlMethods.GET_API_KEY, ControllerLeader::getApiKey);
         registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
         registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
         registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class ControllerState {
     private final Map<Long, PlannedPartition> plannedPartitions = new ConcurrentSkipListMap<>();
     private final Map<String, OperationRecord> operations = new ConcurrentSkipListMap<>();
     private final Map<String, ApiKey> apiKeys = new ConcurrentSkipListMap<>();
+    private final Map<String, Long> apiKeyVersionsById = new ConcurrentSkipListMap<>();
     private final Map<String, ModelRecord> models = new ConcurrentSkipListMap<>();
     private final EpochTable epochs = new EpochTable();
     private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
@@ -195,6 +197,15 @@ final class ControllerState {
         return operations.get(operationId);
     }
 
+    Optional<ApiKey> findApiKey(String keyId) {
+        return Optional.ofNullable(apiKeys.get(keyId));
+    }
+
+    /** Returns the directory version of the key's last change, or 0 if that was before this state was loaded. */
+    long getApiKeyVersion(String keyId) {
+        return apiKeyVersionsById.getOrDefault(keyId, 0L);
+    }
+
     Collection<ApiKey> getApiKeys() {
         return apiKeys.values();
     }
@@ -234,6 +245,7 @@ final class ControllerState {
         }
         if (command.hasApiKey()) {
             ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
+            apiKeyVersionsById.put(command.getApiKey().getKeyId(), index);
             boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
             putRow(
                     batch,

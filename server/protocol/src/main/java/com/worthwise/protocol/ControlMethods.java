@@ -72,6 +72,10 @@ public final class ControlMethods {
     public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =
             new RpcMethod<>(306, "list_api_keys", Empty.parser(), ApiKeyList.parser());
 
+    /** Linearizable: the key with the request's {@code key_id}, or an empty message if there is none. */
+    public static final RpcMethod<ApiKey, ApiKey> GET_API_KEY =
+            new RpcMethod<>(702, "get_api_key", ApiKey.parser(), ApiKey.parser());
+
     /** The log node that is to host a learner of the controller group. */
     public static final RpcMethod<CreatePartitionReplicaRequest, CreatePartitionReplicaResponse>
             CREATE_CONTROLLER_LEARNER = new RpcMethod<>(

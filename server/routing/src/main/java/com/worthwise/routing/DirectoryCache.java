@@ -129,7 +129,10 @@ public final class DirectoryCache implements ControllerLink.Participant {
             mergeDirectory(response.getDirectory());
             installKeys();
             requestSave();
-            keyRestorer.compareKeys(keysById.values(), response.getDirectory().getApiKeysList());
+            if (!response.getDirectory().getIncremental()) {
+                keyRestorer.compareKeys(
+                        keysById.values(), response.getDirectory().getApiKeysList());
+            }
         }
         currentUntilMillis = heartbeatSentMillis + KEY_DISTRIBUTION_TIMEOUT.toMillis();
         keyRestorer.restoreNextKey();

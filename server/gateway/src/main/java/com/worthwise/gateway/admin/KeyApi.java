@@ -31,6 +31,9 @@ public final class KeyApi {
     private static final int MAX_SCOPE_COUNT = 100;
     private static final List<ApiKey.Scope> SCOPES = List.of(ApiKey.Scope.READ, ApiKey.Scope.WRITE, ApiKey.Scope.ADMIN);
 
+    /** The 4 MiB of all keys as a message, as strings and as JSON. */
+    private static final int MAX_LISTING_HEAP_BYTES = 16 << 20;
+
     private final ControllerCalls controller;
     private final NodeEnvironment environment;
     private final DirectoryCache directory;
@@ -64,6 +67,7 @@ public final class KeyApi {
 
     public CompletableFuture<HttpResponse> listKeys(ApiRequest request) {
         request.requireEmptyBody();
+        request.getAdmission().reserveBytes(MAX_LISTING_HEAP_BYTES);
         return fetchKeys()
                 .thenApply(keys -> JsonOutput.createResponse(
                         200,
@@ -79,17 +83,20 @@ public final class KeyApi {
     public CompletableFuture<HttpResponse> revokeKey(ApiRequest request) {
         request.requireEmptyBody();
         String keyId = request.getPathParameter("key_id");
-        return fetchKeys().thenCompose(keys -> {
-            ApiKey revoked = keys.stream()
-                    .filter(key -> key.getKeyId().equals(keyId))
-                    .findFirst()
-                    .orElseThrow(() -> new ApiException(
-                            ErrorCode.NOT_FOUND, "no API key has the ID " + ApiException.quoteInput(keyId)))
-                    .toBuilder()
-                    .setRevoked(true)
-                    .build();
-            return storeKey(revoked).thenApply(_ -> JsonOutput.createResponse(200, json -> writeKey(json, revoked)));
-        });
+        return controller
+                .readState(
+                        ControlMethods.GET_API_KEY,
+                        ApiKey.newBuilder().setKeyId(keyId).build(),
+                        ErrorCode.UNAVAILABLE)
+                .thenCompose(key -> {
+                    if (key.getKeyId().isEmpty()) {
+                        throw new ApiException(
+                                ErrorCode.NOT_FOUND, "no API key has the ID " + ApiException.quoteInput(keyId));
+                    }
+                    ApiKey revoked = key.toBuilder().setRevoked(true).build();
+                    return storeKey(revoked)
+                            .thenApply(_ -> JsonOutput.createResponse(200, json -> writeKey(json, revoked)));
+                });
     }
 
     private CompletableFuture<List<ApiKey>> fetchKeys() {

@@ -8,8 +8,10 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +170,44 @@ class ApiKeySimulationTest {
                 .containsExactly(created.path("key_id"));
         api.client.waitForReply(startRevocation(created)).requireSuccess();
         putAtOtherGateway(created).requireProblem(401, "unauthorized");
+    }
+
+    @Test
+    void keysAreListedAfterARotationOfLargeKeysOverSlowLinks() {
+        Map<String, Long> busyUntilMillisBySender = new HashMap<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            // Each node sends its large messages one after the other, at 4 MB/s.
+            long transferMillis = message.payload().getSerializedSize() / 4000;
+            long nowMillis = api.getNowMillis();
+            long endMillis = transferMillis == 0
+                    ? nowMillis
+                    : busyUntilMillisBySender.merge(
+                            message.sender(),
+                            nowMillis + transferMillis,
+                            (busyUntilMillis, idleEndMillis) ->
+                                    Math.max(busyUntilMillis + transferMillis, idleEndMillis));
+            api.simulation.schedule(Duration.ofMillis(endMillis - nowMillis), () -> deliver.accept(message.payload()));
+        });
+        Map<String, Object> request = Map.of(
+                "scopes",
+                List.of("read"),
+                "workspace_ids",
+                IntStream.range(0, 1000)
+                        .mapToObj(index -> new UUID(0, index).toString())
+                        .toList());
+
+        for (int index = 0; index < 140; index++) {
+            JsonNode key =
+                    api.client.sendRequest("POST", "/v1/admin/keys", request).requireStatus(201);
+            api.client.waitForReply(startRevocation(key)).requireSuccess();
+        }
+
+        assertThat(api.client
+                        .sendRequest("GET", "/v1/admin/keys")
+                        .requireSuccess()
+                        .required("keys"))
+                .hasSizeGreaterThan(100)
+                .allMatch(key -> key.required("revoked").asBoolean());
     }
 
     private void replaceControllerLeader() {
