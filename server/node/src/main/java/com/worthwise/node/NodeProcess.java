@@ -4,6 +4,7 @@ import com.worthwise.control.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.NativeFunctions;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.ProcessResources;
@@ -19,6 +20,8 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import com.worthwise.vector.VectorStoreFactory;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
@@ -44,6 +47,9 @@ public final class NodeProcess {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
     private static final long STOP_TIMEOUT_SECONDS = 20;
 
+    private static final int SIGHUP = 1;
+    private static final long SIG_IGN = 1;
+
     private NodeProcess() {}
 
     /**
@@ -52,6 +58,9 @@ public final class NodeProcess {
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
     public static void runNode(NodeOptions options) {
+        // By default the JVM exits on SIGHUP, and the exit code 0 of a graceful stop would keep systemd from restarting
+        // it.
+        ignoreSignal(SIGHUP);
         SystemCalls.checkRequiredCalls();
         checkTemporaryDirectory();
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
@@ -118,6 +127,15 @@ public final class NodeProcess {
             new CompletableFuture<>().join();
         } finally {
             Reference.reachabilityFence(directoryLock);
+        }
+    }
+
+    private static void ignoreSignal(int signalNumber) {
+        MethodHandle signal = NativeFunctions.linkFunction("signal", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG);
+        try {
+            Objects.requireNonNull(signal).invokeExact(signalNumber, SIG_IGN);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot ignore signalNumber=" + signalNumber, e);
         }
     }
 

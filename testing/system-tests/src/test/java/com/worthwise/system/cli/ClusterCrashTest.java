@@ -10,10 +10,12 @@ import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.WriteOperation;
+import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +109,25 @@ final class ClusterCrashTest {
 
         private Optional<String> readText(WorthwiseClient client, String documentId) {
             return client.getDocument(workspaceId, documentId).map(Document::text);
+        }
+    }
+
+    @Test
+    void nodeKeepsServingAfterSighup() throws Exception {
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"));
+                WorthwiseClient client = temporary.getCluster().createClient()) {
+            ClusterFile.Node node =
+                    temporary.getCluster().readClusterFile().nodes().getFirst();
+            Path logFile = temporary.getCluster().getLogFile(node.name());
+
+            CommandResult.runProcess(logFile.getParent(), Map.of(), "sh", "-c", "kill -HUP " + node.pid())
+                    .requireOutput();
+
+            assertThat(ProcessHandle.of(node.pid()).orElseThrow().onExit()).failsWithin(Duration.ofSeconds(3));
+            assertThat(client.writeDocument(WriteOperation.put("notes", "page", DocumentWrite.ofText("text")))
+                            .version())
+                    .isPositive();
+            assertThat(logFile).content().doesNotContain("stopping");
         }
     }
 
