@@ -17,3 +17,16 @@ A later prototype passed `LowDiskTest.erasureReachesAPageDeletion*` and was drop
 **Test.** `LowDiskTest.erasureReachesADeletionBelowHalfOfTheMinimum`.
 
 **Cost.** The log serves that part of the feed twice. A deletion or replacement of single pages still waits behind such puts, and `compact` names the disk.
+
+## Deleting the replica
+
+Applying single deletions early had failed twice, and would not cover a replacement or a rewrite without space. A store replica can be recomputed, so an erasure that keeps
+lacking space now deletes it while a peer serves.
+
+| Question | Choice |
+|---|---|
+| Both replicas are full, and `compact` reaches them at once | Each stops serving, and then asks its peer again. Closing first, as after a disk failure, could leave both unable to catch up |
+| When to copy it again | Once its former size fits. A copy that starts at once would stall, with the peer's unerased content |
+| The last serving replica | It stays, and the erasure names its disk and the missing peer |
+
+**Cost.** The shard has one copy until the disk has space or the controller moves the replica.

@@ -66,6 +66,12 @@ final class ReplicaFiles {
         }
     }
 
+    /** Removes the closed database, and releases its space at once. */
+    void deleteDatabase(long replicaId) {
+        discardDatabase(replicaId);
+        disk.deletePath(getCorruptPath(replicaId));
+    }
+
     void deleteReplica(long replicaId) {
         disk.deletePath(getManifestPath(replicaId));
         disk.deletePath(getDirectory(replicaId));

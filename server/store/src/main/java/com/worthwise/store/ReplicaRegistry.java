@@ -60,14 +60,21 @@ final class ReplicaRegistry implements StoreReplica.Listener {
     private volatile boolean confirming;
     private volatile boolean stopping;
 
-    /** A replica that has a manifest. {@code replica} is null while its database is closed. */
-    private record Entry(ReplicaManifest manifest, @Nullable StoreReplica replica) {
+    /** A replica that has a manifest. {@code replica} is null while its database is closed, or is {@code discarded} for lack of space. */
+    private record Entry(ReplicaManifest manifest, @Nullable StoreReplica replica, boolean discarded) {
+        Entry(ReplicaManifest manifest, @Nullable StoreReplica replica) {
+            this(manifest, replica, false);
+        }
+
         StoreReplicaStatus getStatus() {
             return replica == null ? StoreReplica.describeClosedReplica(manifest) : replica.getStatus();
         }
 
         ErasureTarget getErasureTarget() {
             ShardDescriptor shard = manifest.getShard();
+            if (discarded) {
+                return new DiscardedReplica(ReplicaEraser.formatName(shard));
+            }
             return replica == null
                     ? new ClosedReplica(ReplicaEraser.formatName(shard), shard.getRange())
                     : replica.getEraser();
@@ -198,8 +205,44 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         });
     }
 
+    @Override
+    public CompletableFuture<Boolean> handleDiscard(ReplicaManifest manifest, long sizeBytes) {
+        long replicaId = manifest.getReplicaId();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        files.deleteDatabase(replicaId);
+                    } catch (DiskException e) {
+                        recoverReplica(manifest, e);
+                        throw e;
+                    }
+                    entries.put(replicaId, new Entry(manifest, null, true));
+                    getContext(manifest).metrics().rebuilds.increment();
+                    LOGGER.warn(
+                            "deleted a replica that lacks the disk space for an erasure, and copies it again when it fits: replicaId={} sizeBytes={}",
+                            replicaId,
+                            sizeBytes);
+                    openWhenSpaceAllows(manifest, sizeBytes);
+                    return true;
+                },
+                loop);
+    }
+
+    private void openWhenSpaceAllows(ReplicaManifest manifest, long sizeBytes) {
+        if (node.environment().getDisk().getSpace().hasSpaceForCopy(sizeBytes)) {
+            openReplica(manifest);
+        } else {
+            deleteIfReplaced(manifest, () -> openWhenSpaceAllows(manifest, sizeBytes));
+        }
+    }
+
     /** Deletes a replica of a role that the node lacks, once its partition no longer lists it. */
     private void deleteWhenReplaced(ReplicaManifest manifest) {
+        deleteIfReplaced(manifest, () -> deleteWhenReplaced(manifest));
+    }
+
+    /** Deletes a closed replica if its partition no longer lists it, and otherwise runs {@code nextAttempt} after a delay. */
+    private void deleteIfReplaced(ReplicaManifest manifest, Runnable nextAttempt) {
         ByteString startKey = manifest.getShard().getRange().getStartKey();
         CompletableFuture<Boolean> replaced = node.router()
                 .callWithRoute(
@@ -213,7 +256,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                                     && PartitionTracker.createManifest(partition, route, manifest.getReplicaId())
                                             == null;
                         }));
-        Runnable retry = () -> loop.schedule(REOPEN_DELAY, () -> deleteWhenReplaced(manifest));
+        Runnable retry = () -> loop.schedule(REOPEN_DELAY, nextAttempt);
         Futures.handleOnLoop(
                 replaced,
                 loop,

@@ -61,7 +61,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private final WaitingReads waitingReads = new WaitingReads();
     private final BacklogReporter backlogReporter;
     private final OutageRecovery recovery;
-    private final ReplicaEraser eraser = new ReplicaEraser(this);
+    private final ReplicaEraser eraser;
     private final LoadSampler loadSampler;
     private final WorkSampler workSampler;
     private final CompletableFuture<@Nullable Void> closing = new CompletableFuture<>();
@@ -80,6 +80,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private boolean idle;
     private long tickNumber;
     private boolean readyToServe;
+    /** The calls of {@link #handOverReads} that are running or have succeeded. */
+    private int handoverCount;
+
     private boolean cutOverFlushStarted;
     private boolean cutOverFlushFinished;
 
@@ -90,6 +93,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         void handleCopiedFiles(ReplicaManifest manifest, FileImport copiedFiles);
 
         void handleRetirement(long replicaId);
+
+        /** Deletes the database, and completes when that is done. The replica is copied again once {@code sizeBytes} fit. */
+        CompletableFuture<Boolean> handleDiscard(ReplicaManifest manifest, long sizeBytes);
     }
 
     StoreReplica(
@@ -109,6 +115,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         backlogReporter = new BacklogReporter(
                 context.environment().getClock(), context.resources().reportSender(), this);
         recovery = new OutageRecovery(context, this, loop);
+        eraser = new ReplicaEraser(context.environment(), this);
         openedIncomplete = !database.getCheckpoint().getCopyFinished();
         state = openedIncomplete ? State.COPYING : State.CATCHING_UP;
         status = describeClosedReplica(manifest).toBuilder().setState(state).build();
@@ -519,7 +526,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
         }
         readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
-        if (!readyToServe || awaitingReset || recovery.leavesReadsToPeer() || tracker.hasAbandonedRecovery()) {
+        if (!readyToServe
+                || handoverCount > 0
+                || awaitingReset
+                || recovery.leavesReadsToPeer()
+                || tracker.hasAbandonedRecovery()) {
             return State.CATCHING_UP;
         }
         if (!isTransitionTarget()) {
@@ -590,6 +601,49 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             close();
             listener.handleRetirement(replicaId);
         });
+    }
+
+    /**
+     * Stops serving and completes with true if a peer serves. The peer is asked again after this replica has stopped, so two
+     * replicas cannot each rely on the other. Thread-safe.
+     */
+    CompletableFuture<Boolean> handOverReads() {
+        return confirmServingPeer()
+                .thenComposeAsync(
+                        peerServes -> {
+                            if (!peerServes) {
+                                return CompletableFuture.completedFuture(false);
+                            }
+                            handoverCount++;
+                            updateState(false);
+                            return confirmServingPeer()
+                                    .thenApplyAsync(
+                                            confirmed -> {
+                                                if (!confirmed) {
+                                                    handoverCount--;
+                                                    updateState(false);
+                                                }
+                                                return confirmed;
+                                            },
+                                            loop);
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<Boolean> confirmServingPeer() {
+        return RebuildSources.confirmSource(context, tracker.getManifest(), loop, false);
+    }
+
+    /** Closes the replica and deletes its database. Fails if something else closes it first. Thread-safe. */
+    CompletableFuture<Boolean> discardFiles() {
+        CompletableFuture<Long> sizeBytes = new CompletableFuture<>();
+        loop.execute(() -> {
+            sizeBytes.complete(getFiles().getSizeBytes());
+            close();
+        });
+        return closing.thenCompose(_ -> sizeBytes.isDone()
+                ? listener.handleDiscard(tracker.getManifest(), sizeBytes.resultNow())
+                : CompletableFuture.failedFuture(ReadScheduler.createUnavailableFailure(this)));
     }
 
     private void handleFailure(DiskException failure) {

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LowDiskTest {
     private static final List<ByteString> KEYS = StoreCluster.createKeys(StoreCluster.WORKSPACE, 500);
@@ -78,9 +77,13 @@ class LowDiskTest {
 
     @Test
     void erasureThatCannotApplyAReplacementNamesTheDisk() {
-        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"))
+        assertThat(eraseAfterRemoval(15_000, () -> {
+                            cluster.getNode(2).kill();
+                            cluster.log.putDocument(KEYS.getFirst(), "new text");
+                        })
                         .exceptionNow())
-                .hasMessageContaining("not enough free disk space to apply");
+                .hasMessageContainingAll("not enough free disk space to apply", "no other replica serves");
+        assertThat(hasDatabase(1)).isTrue();
     }
 
     @Test
@@ -97,10 +100,51 @@ class LowDiskTest {
     }
 
     @Test
-    @ExpectedToFail("Only workspace deletions are applied ahead of puts that do not fit")
     void erasureReachesAPageDeletionBelowHalfOfTheMinimum() {
         assertThat(eraseAfterRemoval(15_000, () -> cluster.log.deleteDocument(KEYS.getFirst())))
                 .isCompleted();
+        assertThat(hasDatabase(1)).isFalse();
+        assertThat(cluster.readChunks(2, KEYS.getLast(), "later text")).containsExactly("later text");
+
+        cluster.simulation.getDisk(StoreCluster.getAddress(1)).setTotalBytes(Long.MAX_VALUE);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.assertConverged();
+    }
+
+    @Test
+    void discardedReplicaBlocksNoErasureAfterARestart() {
+        eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"));
+        cluster.getNode(1).kill();
+        cluster.startNode(1);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        startErasure(1);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        CompletableFuture<?> erasure = startErasure(1);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(erasure).isCompleted();
+        assertThat(hasDatabase(1)).isFalse();
+    }
+
+    @Test
+    void concurrentErasuresOnTwoFullDisksLeaveAServingReplica() {
+        KEYS.forEach(key -> cluster.log.putDocument(key, "text"));
+        cluster.waitUntilInSync();
+        // The simulated row store does not report its unflushed rows, so they are flushed first.
+        cluster.simulation.runFor(Duration.ofMinutes(2));
+        fillDisk(1, 15_000);
+        fillDisk(2, 15_000);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.log.putDocument(KEYS.getFirst(), "new text");
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            startErasure(1);
+            startErasure(2);
+            cluster.simulation.runFor(Duration.ofSeconds(40));
+            assertThat(cluster.readChunks(hasDatabase(1) ? 1 : 2, KEYS.getLast(), "text"))
+                    .containsExactly("text");
+        }
     }
 
     @Test
@@ -122,26 +166,39 @@ class LowDiskTest {
     private CompletableFuture<?> eraseAfterRemoval(long freeBytes, Runnable removal) {
         cluster.log.putDocument(KEYS.getFirst(), "early text");
         cluster.waitUntilInSync();
-        SimulatedDisk disk = fillDisk();
-        disk.setTotalBytes(disk.getUsedBytes() + freeBytes);
+        fillDisk(1, freeBytes);
         cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.log.putDocument(KEYS.get(1), "text");
         removal.run();
         cluster.log.putDocument(KEYS.getLast(), "later text");
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        CompletableFuture<?> erasure =
-                cluster.getService(1).listErasureTargets().getFirst().eraseRemovedContent();
+        CompletableFuture<?> erasure = startErasure(1);
         cluster.simulation.runFor(Duration.ofSeconds(40));
         return erasure;
     }
 
+    private CompletableFuture<?> startErasure(int replicaId) {
+        return cluster.getService(replicaId).listErasureTargets().getFirst().eraseRemovedContent();
+    }
+
+    private boolean hasDatabase(int replicaId) {
+        return !cluster.getNode(replicaId)
+                .getDisk()
+                .listDirectory("store/" + replicaId)
+                .equals(List.of("manifest"));
+    }
+
     private SimulatedDisk fillDisk() {
-        try (DiskFile file = cluster.getNode(1).getDisk().openFile("other")) {
+        return fillDisk(1, 20_000);
+    }
+
+    private SimulatedDisk fillDisk(int replicaId, long freeBytes) {
+        try (DiskFile file = cluster.getNode(replicaId).getDisk().openFile("other")) {
             file.write(0, ByteBuffer.allocate(1 << 20));
         }
-        SimulatedDisk disk = cluster.simulation.getDisk(StoreCluster.getAddress(1));
-        disk.setTotalBytes(disk.getUsedBytes() + 20_000);
+        SimulatedDisk disk = cluster.simulation.getDisk(StoreCluster.getAddress(replicaId));
+        disk.setTotalBytes(disk.getUsedBytes() + freeBytes);
         return disk;
     }
 }

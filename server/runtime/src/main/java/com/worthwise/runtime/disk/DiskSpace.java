@@ -102,7 +102,12 @@ public final class DiskSpace {
 
     /** Returns true if a copy may continue. It leaves twice the minimum, so that it does not stop the node's other replicas. */
     public boolean hasSpaceForCopy() {
-        return getFreeBytesAfterFlush() >= 2 * getMinimumBytes();
+        return hasSpaceForCopy(0);
+    }
+
+    /** Returns true if {@link #hasSpaceForCopy()} would hold after {@code sizeBytes} more. */
+    public boolean hasSpaceForCopy(long sizeBytes) {
+        return getFreeBytesAfterFlush() - sizeBytes >= 2 * getMinimumBytes();
     }
 
     /** Throws NO_SPACE unless {@link #hasSpaceForCopy} would hold after {@code sizeBytes} more. */
