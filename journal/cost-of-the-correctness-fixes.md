@@ -44,7 +44,7 @@ The [repeated flush](bugs/flush-returns-before-rows-are-durable.md) is probably 
 
 ## Availability
 
-Where the system used to guess, it now waits and names the cause. Each `bug-*.md` file has its own cost. The largest are:
+Where the system used to guess, it now waits and names the cause. Each file in `bugs/` has its own cost. The largest are:
 
 - One voter with a low disk stops the puts of every partition that it votes in.
 - A cluster waits for an operator after all data directories were emptied or restored, and so does a new one with a copied secret.

@@ -16,6 +16,15 @@ from before the downtime, so any later leader corrects it, at any time. With the
 **No fix is possible if every clock is behind.** Take a downtime of 1 s with right clocks, and one of 1 s plus D with all clocks D behind. Every disk, clock reading and
 message is the same in both, so `lag_ms` is too. D has no bound, so no finite value is safe, and a surcharge of over 5 s would break the upper bound at each ordinary restart.
 
-**Tests.** `DowntimeLagSimulationTest`, whose `everyNodeRestartsWithItsClockBehind` is expected to fail.
+**Tests.** `DowntimeLagSimulationTest`, whose `everyNodeRestartsWithItsClockBehind` was expected to fail.
 
 **Cost.** After a restart of a whole partition, a store or gateway whose clock is ahead overstates the age of earlier changes, once. Reports, version checks and entries have new fields.
+
+## Marking what cannot be known
+
+`lag_is_lower_bound` is true if the partition has ever restarted as a whole, and the oldest unsearchable change is from before the leader's process began to follow
+the log in real time. Storing the start of the last downtime in each entry would be exact. This needs no stored field, and errs only toward the mark: it is also set for
+a change that is pending across a later restart of the node that now leads. The test that was expected to fail now requires the mark, across three further restarts.
+
+`status` showed a lag of 57 years for a vector replica that was rebuilt from the log, whose pending chunks have the log time 0. No forced recovery is needed: emptying
+both replicas shows it. That time now stands for the earliest change that the replica has fetched since it was opened. Responses were already bounded by the workspace's creation.

@@ -105,6 +105,8 @@ export interface Freshness {
   committed_version: number;
   searchable_version: number;
   lag_ms: number;
+  /** True while `lag_ms` can omit a downtime of the cluster. */
+  lag_is_lower_bound: boolean;
   /** Chunks that the embedder refuses in every form. They are not searchable. */
   rejected_chunk_count: number;
 }

@@ -124,7 +124,9 @@ final class PartitionReads {
             response.setPartition(applied.partition());
         }
         logClock.observeWallClock(request.getWallClockMillis());
-        return response.setLogTimeMillis(logClock.getLogTimeMillis()).build();
+        return response.setLogTimeMillis(logClock.getLogTimeMillis())
+                .setDowntimeLogTimeMillis(logClock.getDowntimeLogTimeMillis())
+                .build();
     }
 
     CompletableFuture<GetDocumentResponse> getDocument(GetDocumentRequest request) {

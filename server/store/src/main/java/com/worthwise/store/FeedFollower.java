@@ -78,6 +78,9 @@ final class FeedFollower implements FeedFetch.Listener {
     /** Log time minus monotonic time, as the freshest response showed it. */
     private double logTimeOffsetMillis = Double.NEGATIVE_INFINITY;
 
+    /** The lowest log time in the batches since the replica was opened, or {@code Long.MAX_VALUE} before the first. */
+    private long earliestLogTimeMillis = Long.MAX_VALUE;
+
     /** The replica's side of the feed. */
     interface Listener {
         void handleBatchApplied(FetchChangesResponse batch, long elapsedNanos);
@@ -168,9 +171,10 @@ final class FeedFollower implements FeedFetch.Listener {
         return behindSource || failureCount > 0 || sinceInSyncMillis > maxPollMillis ? sinceInSyncMillis : 0;
     }
 
-    /** Returns the approximate time that has passed since {@code logTimeMillis}, or 0 if it is unknown. */
+    /** Returns the approximate time that has passed since {@code logTimeMillis}, or 0 if it is unknown. A replica that started empty has the log time 0 for the changes of its catch-up, which stands for the earliest one that it has fetched. */
     long estimateAgeMillis(long logTimeMillis) {
-        return (long) Math.max(0, context.getNowMillis() + logTimeOffsetMillis - logTimeMillis);
+        long startMillis = logTimeMillis == 0 ? earliestLogTimeMillis : logTimeMillis;
+        return (long) Math.max(0, context.getNowMillis() + logTimeOffsetMillis - startMillis);
     }
 
     /** Fetches the batch that follows {@code checkpoint}, which the replica has or is about to reach. */
@@ -325,6 +329,12 @@ final class FeedFollower implements FeedFetch.Listener {
         logTimeOffsetMillis = Math.max(
                 offsetMillis, logTimeOffsetMillis - (double) (nowMillis - lastResponseMillis) / CLOCK_DRIFT_DIVISOR);
         lastResponseMillis = nowMillis;
+        long firstLogTimeMillis = response.getChangesCount() == 0
+                ? response.getThroughLogTimeMillis()
+                : response.getChanges(0).getLogTimeMillis();
+        if (firstLogTimeMillis > 0) {
+            earliestLogTimeMillis = Math.min(earliestLogTimeMillis, firstLogTimeMillis);
+        }
         if (!behindSource) {
             lastInSyncMillis = nowMillis;
         }

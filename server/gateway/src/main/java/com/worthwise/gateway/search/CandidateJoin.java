@@ -141,8 +141,8 @@ final class CandidateJoin {
         return Objects.requireNonNull(latestCheck).getWorkspace();
     }
 
-    long getMinChangeLogTimeMillis() {
-        return Objects.requireNonNull(latestCheck).getMinChangeLogTimeMillis();
+    CheckVersionsResponse getLatestCheck() {
+        return Objects.requireNonNull(latestCheck);
     }
 
     long estimateLogTimeMillis() {

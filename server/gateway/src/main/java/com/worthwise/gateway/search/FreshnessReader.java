@@ -37,7 +37,7 @@ public final class FreshnessReader {
                 .thenApply(limits -> FreshnessReport.combineLimits(
                         committedVersion,
                         check.getLogTimeMillis() + context.getNowMillis() - startMillis,
-                        check.getMinChangeLogTimeMillis(),
+                        check,
                         limits));
     }
 

@@ -123,7 +123,8 @@ final class SearchExecution {
     private SearchResult createResult() {
         long committedVersion = join.getWorkspace().getLatestVersion();
         if (isWorkspaceAbsent()) {
-            return new SearchResult(List.of(), new FreshnessReport(committedVersion, committedVersion, 0, 0), false);
+            return new SearchResult(
+                    List.of(), new FreshnessReport(committedVersion, committedVersion, 0, 0, false), false);
         }
         List<Hit> hits = hitList.listBestHits(query.getTopK());
         for (Hit hit : hits) {
@@ -152,8 +153,7 @@ final class SearchExecution {
         }
         return new SearchResult(
                 hits,
-                FreshnessReport.combineLimits(
-                        committedVersion, logTimeMillis, join.getMinChangeLogTimeMillis(), limits),
+                FreshnessReport.combineLimits(committedVersion, logTimeMillis, join.getLatestCheck(), limits),
                 partial);
     }
 

@@ -73,7 +73,7 @@ function createSummary({ hits, freshness, partial }, durationMillis) {
     "freshness",
     freshness.lag_ms === 0
       ? createBadge("good", "Up to date")
-      : createBadge("warning", `${freshness.lag_ms} ms behind`),
+      : createBadge("warning", `${freshness.lag_is_lower_bound ? "At least " : ""}${freshness.lag_ms} ms behind`),
     partial ? createBadge("bad", "Partial") : "",
     freshness.rejected_chunk_count > 0
       ? createBadge("warning", `Chunks rejected by the embedder: ${freshness.rejected_chunk_count}`)

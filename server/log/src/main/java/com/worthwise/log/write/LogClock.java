@@ -35,6 +35,9 @@ public final class LogClock {
     /** The log time minus the wall clock before the latest downtime, or 0. Entries carry it to later leaders. */
     private volatile long wallClockOffsetMillis;
 
+    /** The log time after which this process has measured all time itself. A downtime can only have begun up to it. */
+    private volatile long measuredAfterLogTimeMillis;
+
     public LogClock(Clock clock) {
         this.clock = clock;
         lastStepMillis = clock.getMonotonicMillis();
@@ -50,11 +53,17 @@ public final class LogClock {
         return wallClockOffsetMillis;
     }
 
+    /** Returns the highest log time whose age can include a downtime that only wall clocks have measured, or 0 if there was none. */
+    public long getDowntimeLogTimeMillis() {
+        return wallClockOffsetMillis == 0 ? 0 : measuredAfterLogTimeMillis;
+    }
+
     /** Returns the clock of a child partition, which continues this one. */
     public LogClock createChildClock() {
         LogClock child = new LogClock(clock);
         child.offsetMillis = offsetMillis;
         child.followedInRealTime = followedInRealTime;
+        child.measuredAfterLogTimeMillis = measuredAfterLogTimeMillis;
         return child;
     }
 
@@ -63,6 +72,9 @@ public final class LogClock {
         long nowMillis = clock.getMonotonicMillis();
         long observedOffsetMillis = position.getLogTimeMillis() - nowMillis;
         raiseOffset(observedOffsetMillis);
+        if (!followedInRealTime) {
+            measuredAfterLogTimeMillis = position.getLogTimeMillis();
+        }
         if (Math.abs(observedOffsetMillis - spanOffsetMillis) > REAL_TIME_TOLERANCE_MILLIS) {
             spanOffsetMillis = observedOffsetMillis;
             lastStepMillis = nowMillis;

@@ -2,13 +2,13 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All log nodes restart with wall clocks that hide the downtime, while a change is not searchable. */
 class DowntimeLagSimulationTest {
@@ -42,9 +42,7 @@ class DowntimeLagSimulationTest {
         logNodes.forEach(cluster::startNode);
         for (String node : logNodes) {
             cluster.waitFor(Duration.ofSeconds(30));
-            cluster.killNode(node);
-            cluster.waitFor(Duration.ofSeconds(3));
-            cluster.startNode(node);
+            restartNode(node);
         }
         logAndStoreNodes.stream().filter(node -> !logNodes.contains(node)).forEach(cluster::startNode);
 
@@ -52,9 +50,73 @@ class DowntimeLagSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("No clock of the cluster has measured the downtime")
     void everyNodeRestartsWithItsClockBehind() {
-        assertLagIncludesDowntime(addGateways(logAndStoreNodes), addGateways(logAndStoreNodes));
+        List<String> nodes = addGateways(logAndStoreNodes);
+        long acknowledgedMillis = writeBeforeDowntime(nodes, nodes);
+        nodes.forEach(cluster::startNode);
+
+        for (String node : logNodes) {
+            cluster.waitFor(Duration.ofSeconds(10));
+            long uptimeMillis = api.getNowMillis() - acknowledgedMillis - DOWNTIME.toMillis();
+            assertThat(api.workspace.getWorkspace().getFreshness("lag_ms"))
+                    .isBetween(uptimeMillis, uptimeMillis + DOWNTIME.toMillis());
+            assertThat(isLagLowerBound()).isTrue();
+            restartNode(node);
+        }
+    }
+
+    @Test
+    void lagOfAChangeAfterTheDowntimeIsNoLowerBound() {
+        api.workspace.putText("earlier", "earlier text");
+        logNodes.forEach(cluster::killNode);
+        logNodes.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        writeBeforeDowntime(List.of(), List.of());
+
+        assertThat(api.workspace.getWorkspace().getFreshness("lag_ms")).isPositive();
+        assertThat(isLagLowerBound()).isFalse();
+    }
+
+    @Test
+    void lagAcrossARollingRestartIsNoLowerBound() {
+        long acknowledgedMillis = writeBeforeDowntime(List.of(), List.of());
+        for (String node : logNodes) {
+            restartNode(node);
+            assertLagIsAge(acknowledgedMillis);
+            assertThat(isLagLowerBound()).isFalse();
+        }
+    }
+
+    @Test
+    void lagOfARebuiltVectorReplicaIsTheAgeOfItsOldestChange() {
+        long startMillis = api.getNowMillis();
+        List<String> vectorNodes = cluster.listNodes("vector");
+        writeBeforeDowntime(vectorNodes, List.of());
+        vectorNodes.forEach(cluster::emptyDisk);
+        vectorNodes.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        long maxLagMillis =
+                api.client.sendRequest("GET", "/v1/admin/cluster").requireSuccess().findValues("lag_ms").stream()
+                        .mapToLong(JsonNode::asLong)
+                        .max()
+                        .orElseThrow();
+        assertThat(maxLagMillis).isBetween(DOWNTIME.toMillis(), api.getNowMillis() - startMillis);
+    }
+
+    private void restartNode(String node) {
+        cluster.killNode(node);
+        cluster.waitFor(Duration.ofSeconds(3));
+        cluster.startNode(node);
+    }
+
+    private boolean isLagLowerBound() {
+        return api.workspace
+                .getWorkspace()
+                .requireSuccess()
+                .requiredAt("/freshness/lag_is_lower_bound")
+                .booleanValue();
     }
 
     private List<String> addGateways(List<String> nodes) {

@@ -97,7 +97,8 @@ public final class SearchCommand extends WorkspaceCommand {
         return text.append(
                         freshness.lagMs() == 0
                                 ? "up to date at version " + freshness.committedVersion()
-                                : freshness.lagMs() + " ms behind: version " + freshness.searchableVersion() + " of "
+                                : (freshness.lagIsLowerBound() ? "at least " : "") + freshness.lagMs()
+                                        + " ms behind: version " + freshness.searchableVersion() + " of "
                                         + freshness.committedVersion() + " is searchable")
                 .append(
                         freshness.rejectedChunkCount() == 0
