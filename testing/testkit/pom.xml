@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-keyword</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
       <artifactId>worthwise-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -49,11 +49,6 @@
       <artifactId>snakeyaml</artifactId>
       <version>2.7</version>
     </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -218,7 +218,7 @@ public final class CompareCommand implements Callable<Integer> {
         PeerCgroups cgroups = memoryLimitMib == null
                 ? null
                 : new PeerCgroups(resolveProjectPath("benchmarks/cgroups.sh"), memoryLimitMib);
-        BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS);
+        BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS, 0);
         printProgress(
                 "Installing and starting the peer; " + indexedWorkspaces.size() + " workspaces get a vector index");
         try (PortRange ports = PortRange.reserveFreeRange();

@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class NodeEraser implements ControllerLink.Participant {
     private final NodeEnvironment environment;
     private final Supplier<List<ErasureTarget>> targetSource;
     private final EventLoop loop;
+    private final Counter completedPasses;
     private final long maxDelayMillis;
     /** Keeps the nodes that hold the replicas of one shard from erasing at the same time. */
     private final long jitterMillis;
@@ -68,6 +70,9 @@ public final class NodeEraser implements ControllerLink.Participant {
         this.environment = environment;
         this.targetSource = targetSource;
         loop = environment.createEventLoop("erasure");
+        completedPasses = Counter.builder("worthwise.erasure.passes")
+                .description("Completed erasures of all replicas of the node")
+                .register(environment.getMeterRegistry());
         maxDelayMillis =
                 environment.getSettings().get(ClusterSettings.ERASURE_MAX_DELAY).toMillis();
         jitterMillis = environment.createRandom().nextLong(maxDelayMillis / 12 + 1);
@@ -257,6 +262,7 @@ public final class NodeEraser implements ControllerLink.Participant {
         receivedReplicas.removeErasedTargets(pass);
         ErasureRecord.Builder next = record.toBuilder().setOperationId(operationId);
         if (pass.coversAllKeys()) {
+            completedPasses.increment();
             next.setStartWallClockMillis(pass.getStartWallClockMillis()).setDurationMillis(getElapsedMillis(pass));
         }
         record = next.build();

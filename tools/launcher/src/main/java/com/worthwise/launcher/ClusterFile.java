@@ -22,7 +22,7 @@ public record ClusterFile(
         List<Node> nodes) {
     static final String FILE_NAME = "cluster.json";
 
-    public record Node(String name, List<String> roles, long pid, String dataDir, String url) {}
+    public record Node(String name, List<String> roles, long pid, String dataDir, String url, String failureDomain) {}
 
     public static ClusterFile readFrom(Path directory) {
         return StateFiles.readJson(directory, FILE_NAME, ClusterFile.class);

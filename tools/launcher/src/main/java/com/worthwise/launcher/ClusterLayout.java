@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record ClusterLayout(
         int basePort,
         int initialNodeCount,
+        int zoneCount,
         Map<String, String> settings,
         List<String> javaOptions,
         long embedderPid,
@@ -57,8 +58,8 @@ record ClusterLayout(
             throw new IllegalArgumentException(
                     "invalid base port " + basePort + ": expected 1 to " + (65536 - PortRange.SIZE));
         }
-        ClusterLayout layout =
-                new ClusterLayout(basePort, spec.nodeRoles().size(), spec.settings(), spec.javaOptions(), 0, List.of());
+        ClusterLayout layout = new ClusterLayout(
+                basePort, spec.nodeRoles().size(), spec.zoneCount(), spec.settings(), spec.javaOptions(), 0, List.of());
         for (List<String> roles : spec.nodeRoles().stream()
                 .sorted(Comparator.comparing(roles -> !roles.contains("gateway")))
                 .toList()) {
@@ -79,24 +80,24 @@ record ClusterLayout(
                 1 + nodes.stream().filter(node -> node.roles.equals(roles)).count();
         List<Node> extended = new ArrayList<>(nodes);
         extended.add(new Node(prefix + "-" + number, roles, port, null, 0, false));
-        return new ClusterLayout(basePort, initialNodeCount, settings, javaOptions, embedderPid, extended);
+        return new ClusterLayout(basePort, initialNodeCount, zoneCount, settings, javaOptions, embedderPid, extended);
     }
 
     ClusterLayout updateNode(String name, UnaryOperator<Node> update) {
         List<Node> updated = new ArrayList<>(nodes);
         Node node = findNode(name);
         updated.set(nodes.indexOf(node), update.apply(node));
-        return new ClusterLayout(basePort, initialNodeCount, settings, javaOptions, embedderPid, updated);
+        return new ClusterLayout(basePort, initialNodeCount, zoneCount, settings, javaOptions, embedderPid, updated);
     }
 
     ClusterLayout withEmbedderPid(long pid) {
-        return new ClusterLayout(basePort, initialNodeCount, settings, javaOptions, pid, nodes);
+        return new ClusterLayout(basePort, initialNodeCount, zoneCount, settings, javaOptions, pid, nodes);
     }
 
     ClusterLayout withSettings(Map<String, String> overrides) {
         Map<String, String> merged = new TreeMap<>(settings);
         merged.putAll(overrides);
-        return new ClusterLayout(basePort, initialNodeCount, merged, javaOptions, embedderPid, nodes);
+        return new ClusterLayout(basePort, initialNodeCount, zoneCount, merged, javaOptions, embedderPid, nodes);
     }
 
     List<Node> listActiveNodes() {
@@ -151,6 +152,10 @@ record ClusterLayout(
         return logAddresses.containsAll(listSeedAddresses()) || otherAddresses.isEmpty()
                 ? listSeedAddresses()
                 : otherAddresses;
+    }
+
+    String getFailureDomain(Node node) {
+        return zoneCount == 0 ? node.name : "zone-" + (nodes.indexOf(node) % zoneCount + 1);
     }
 
     int computeEmbedderPort() {

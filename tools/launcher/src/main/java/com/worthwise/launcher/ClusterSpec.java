@@ -12,8 +12,10 @@ import java.util.TreeMap;
  *
  * @param nodeRoles the roles of each node
  * @param javaOptions JVM options of the nodes, which override the defaults
+ * @param zoneCount the number of failure domains, to which the nodes are assigned in turn; 0 gives each node its own
  */
-public record ClusterSpec(List<List<String>> nodeRoles, Map<String, String> settings, List<String> javaOptions) {
+public record ClusterSpec(
+        List<List<String>> nodeRoles, Map<String, String> settings, List<String> javaOptions, int zoneCount) {
     public static final String DEFAULT_NODES = "log=3,text=2,metadata=2,vector=2,gateway=2";
     static final List<String> ALL_ROLES = List.of("log", "text", "metadata", "vector", "gateway");
 
@@ -34,7 +36,7 @@ public record ClusterSpec(List<List<String>> nodeRoles, Map<String, String> sett
                         "\"" + nodes + "\" has no node with the role " + role + "; every role needs one");
             }
         }
-        return new ClusterSpec(nodeRoles, Map.of(), List.of());
+        return new ClusterSpec(nodeRoles, Map.of(), List.of(), 0);
     }
 
     /** Parses {@code all}, or role names separated by commas or plus signs. */
@@ -59,10 +61,18 @@ public record ClusterSpec(List<List<String>> nodeRoles, Map<String, String> sett
     public ClusterSpec withSettings(Map<String, String> overrides) {
         Map<String, String> merged = new TreeMap<>(settings);
         merged.putAll(overrides);
-        return new ClusterSpec(nodeRoles, merged, javaOptions);
+        return new ClusterSpec(nodeRoles, merged, javaOptions, zoneCount);
     }
 
     public ClusterSpec withJavaOptions(List<String> options) {
-        return new ClusterSpec(nodeRoles, settings, options);
+        return new ClusterSpec(nodeRoles, settings, options, zoneCount);
+    }
+
+    public ClusterSpec withZoneCount(int count) {
+        if (count < 0 || count > nodeRoles.size()) {
+            throw new IllegalArgumentException(
+                    "invalid zone count " + count + ": expected 0 to the node count, " + nodeRoles.size());
+        }
+        return new ClusterSpec(nodeRoles, settings, javaOptions, count);
     }
 }

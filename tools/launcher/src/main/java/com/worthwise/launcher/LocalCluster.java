@@ -32,6 +32,7 @@ public final class LocalCluster {
     private static final String API_KEY_FILE_NAME = "api-key";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration FULL_HEALTH_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(825);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -127,6 +128,16 @@ public final class LocalCluster {
         ClusterLayout updated = updateLayout(layout -> layout.withSettings(overrides));
         if (overrides.containsKey(RuntimeSettings.ADMINISTRATOR_KEY_VERSION.key())) {
             writeApiKey(updated);
+        }
+    }
+
+    /** Creates or renews a certificate in the directory {@code tls}, which a node uses from its next start. */
+    public void enableTls() {
+        try {
+            updateSettings(CertificateAuthority.loadOrCreate(directory.resolve("tls"))
+                    .issueCertificate(List.of(PortRange.HOST), CERTIFICATE_VALIDITY));
+        } catch (IOException e) {
+            throw new LaunchException("cannot create the certificates in " + directory, e);
         }
     }
 
@@ -416,7 +427,12 @@ public final class LocalCluster {
             String dataDirectory =
                     ProcessCommands.resolveDataDirectory(directory, node.name()).toString();
             nodes.add(new ClusterFile.Node(
-                    node.name(), node.roles(), node.pid(), dataDirectory, layout.formatNodeUrl(node)));
+                    node.name(),
+                    node.roles(),
+                    node.pid(),
+                    dataDirectory,
+                    layout.formatNodeUrl(node),
+                    layout.getFailureDomain(node)));
         }
         List<String> gateways = nodes.stream()
                 .filter(node -> node.roles().contains("gateway"))

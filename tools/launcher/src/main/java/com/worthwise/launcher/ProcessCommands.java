@@ -103,7 +103,8 @@ final class ProcessCommands {
         // Settings can hold keys, which a command line would show to every user of the machine.
         Path configFile = resolveConfigFile(name);
         StateFiles.writeText(configFile, formatSettings(settings.values()));
-        List<String> arguments = new ArrayList<>(List.of("node", "--name", name, "--failure-domain", name));
+        List<String> arguments =
+                new ArrayList<>(List.of("node", "--name", name, "--failure-domain", layout.getFailureDomain(node)));
         arguments.addAll(List.of("--roles", String.join(",", node.roles())));
         arguments.addAll(
                 List.of("--data-dir", resolveDataDirectory(directory, name).toString()));

@@ -168,6 +168,7 @@ public final class NettyTransport implements Transport {
         return threads.connect(loop, peer, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(meters.createPeerHandler(address));
                 if (clientTls != null) {
                     channel.pipeline()
                             .addLast(clientTls.newHandler(channel.alloc(), peer.getHostString(), peer.getPort()));

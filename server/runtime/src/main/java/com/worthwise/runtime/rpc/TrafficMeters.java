@@ -3,6 +3,7 @@ package com.worthwise.runtime.rpc;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -46,6 +47,32 @@ final class TrafficMeters {
             public void flush(ChannelHandlerContext context) {
                 socketWrites.increment();
                 context.flush();
+            }
+        };
+    }
+
+    /**
+     * Returns the handler for a connection that this node opens to {@code peerAddress}. It counts both directions, because the
+     * peer learns this node's address only after TLS. It must be nearest to the socket.
+     */
+    ChannelHandler createPeerHandler(String peerAddress) {
+        Counter bytes = Counter.builder("worthwise.rpc.peer")
+                .baseUnit("bytes")
+                .description(
+                        "Sent and received on the connections that this node opened to a peer, including TLS records")
+                .tag("peer", peerAddress)
+                .register(registry);
+        return new ChannelDuplexHandler() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                bytes.increment(((ByteBuf) message).readableBytes());
+                context.fireChannelRead(message);
+            }
+
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                bytes.increment(((ByteBuf) message).readableBytes());
+                context.write(message, promise);
             }
         };
     }

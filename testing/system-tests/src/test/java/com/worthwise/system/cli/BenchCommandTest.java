@@ -9,6 +9,9 @@ import com.worthwise.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,6 +27,28 @@ final class BenchCommandTest {
                     .contains("rocksdbjni")
                     .doesNotContain("testkit");
         }
+    }
+
+    @Test
+    void productionProfileHasItsConditionsAndTheExactFusionAgreesWithTheCluster() throws IOException {
+        CommandResult result = CommandResult.runCommand(
+                ("bench --profile production --nodes all=4 --size 2000 --large-chunk-share 0.1 --rate 20 --warmup 1s --duration 5s"
+                                + " --age 0.5 --recall-samples 30 --json")
+                        .split(" "));
+        JsonNode run = Json.MAPPER.readTree(result.output()).requiredAt("/runs/0");
+        Map<String, JsonNode> rules = run.path("rules")
+                .valueStream()
+                .collect(Collectors.toMap(rule -> rule.path("name").asText(), rule -> rule));
+
+        assertThat(List.of("zone_count", "tls", "violation_count", "recall_up_to_200"))
+                .allSatisfy(name -> assertThat(rules.get(name).path("passed").asBoolean())
+                        .as("%s", rules.get(name))
+                        .isTrue());
+        assertThat(rules.get("erasure_mb_per_second").path("value").isNumber()).isTrue();
+        assertThat(run.at("/figures/earlier_edits_per_page").asDouble()).isBetween(0.5, 0.51);
+        assertThat(run.at("/figures/kb_between_zones_per_edit").asDouble())
+                .isPositive()
+                .isLessThan(run.at("/figures/kb_between_nodes_per_edit").asDouble());
     }
 
     @Test

@@ -45,7 +45,7 @@ final class ApiCodec {
                 json.writeStartObject();
                 json.writeStringField("op", "put");
                 json.writeStringField("workspace_id", put.page().getWorkspaceId());
-                json.writeStringField("document_id", put.page().getId().getDocumentId());
+                json.writeStringField("document_id", put.page().getDocumentId());
                 writeEditFields(json, put);
                 json.writeEndObject();
             }

@@ -7,23 +7,27 @@ import com.worthwise.client.Json;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
-import com.worthwise.launcher.LocalCluster;
-import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.launcher.ToolCommand;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.TimeSlices;
 import com.worthwise.testkit.bench.Benchmark.FaultSchedule;
+import com.worthwise.testkit.check.Violations;
+import com.worthwise.testkit.fault.ProcessCluster;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,11 +51,23 @@ public final class BenchCommand implements ToolCommand {
     /** The fewest processes with which the log, the stores and the gateway fail separately. */
     private static final String FAULT_NODES = "log=3,text+metadata=2,vector=2,gateway=2";
 
+    /** The fewest with which traffic inside a zone differs from traffic between zones. */
+    private static final int NODES_PER_ZONE = 2;
+
     @Spec
     private @Nullable CommandSpec command;
 
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description = "reference or production. It sets the defaults of the options that say \"Production\".")
+    private Profile profile = Profile.REFERENCE;
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private DeploymentOptions deploymentOptions = new DeploymentOptions();
 
     @Mixin
     private RunOptions runs = new RunOptions();
@@ -67,9 +83,23 @@ public final class BenchCommand implements ToolCommand {
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             split = ",",
             paramLabel = "FAULT",
-            description = "Measure degraded time: all, or a list of pause:ROLE and kill:ROLE. Then --nodes defaults to "
-                    + FAULT_NODES + ".")
+            description =
+                    "Measure degraded time: all, or a list of pause:ROLE, kill:ROLE, pause:zone, kill:zone and cut:zone. Without zones, --nodes then defaults to "
+                            + FAULT_NODES + ".")
     private List<String> faultNames = new ArrayList<>();
+
+    @Option(
+            names = "--outage",
+            paramLabel = "DURATION",
+            defaultValue = "8s",
+            description = "Length of each of those faults.")
+    private Duration outage = Duration.ZERO;
+
+    @Option(
+            names = "--print-deployment",
+            description =
+                    "Print the zones, TLS, backup and settings that these options need on --nodes, as shell variables, and stop.")
+    private boolean printsDeployment;
 
     @Option(names = "--json", description = "Print the report as one line of JSON.")
     private boolean printsJson;
@@ -92,6 +122,10 @@ public final class BenchCommand implements ToolCommand {
     public Integer call() throws IOException, InterruptedException {
         BenchmarkReport report;
         try {
+            if (printsDeployment) {
+                printDeployment();
+                return 0;
+            }
             report = BenchmarkReport.fromResults(mergedFiles.isEmpty() ? runBenchmark() : mergeFiles());
         } catch (BenchmarkException | CompletionException e) {
             if (!(Futures.unwrapFailure(e) instanceof BenchmarkException cause)) {
@@ -130,51 +164,105 @@ public final class BenchCommand implements ToolCommand {
         requireRange("--load-concurrency", runs.loadConcurrency, 1, 1024);
         requireParentDirectory("--output", outputFile);
         requireParentDirectory("--state-file", runs.stateFile);
-        List<RunPlan> plans = runs.createPlans();
+        Deployment deployment = deploymentOptions.createDeployment(profile);
+        List<RunPlan> plans = runs.createPlans(deployment);
         Worker worker = runs.createWorker();
         TimeSlices.startAdjusting();
         LoadedCorpus saved = readSavedState(worker);
-        CorpusShape shape =
-                saved == null ? corpus.createShape() : saved.pages().getCorpus().getShape();
-        BenchmarkSetup setup = new BenchmarkSetup(shape, traffic.createShape(), cluster.dimensions);
-        requireRange("--principals", setup.traffic().principalCount(), 1, shape.userCount());
+        BenchmarkSetup setup = createSetup(saved);
         ClusterAccess access = cluster.findRunningCluster();
-        if (access != null) {
-            return runOnCluster(access, setup, saved, plans, createSchedule(cluster.findLocalCluster(), plans));
+        boolean cutsZone = faultNames.contains("cut:zone");
+        if (cutsZone && (access != null || deployment.tls())) {
+            throw new IllegalArgumentException(
+                    "--faults=cut:zone reads the frames between nodes, so it needs a temporary cluster and --no-tls");
         }
-        if (runs.stateFile != null || worker.count() > 1) {
-            throw new IllegalArgumentException("--state-file and --worker-count need --data-dir or --url");
-        }
-        ClusterSpec spec = cluster.createSpec(faultNames.isEmpty() ? ClusterSpec.DEFAULT_NODES : FAULT_NODES, Map.of());
-        // Reports a usage error before the cluster starts.
-        parseFaults(spec.nodeRoles(), plans);
-        printProgress("Starting a temporary cluster of " + spec.nodeRoles().size() + " nodes");
-        try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec)) {
-            return runOnCluster(
-                    ClusterAccess.fromClusterFile(temporary.getCluster().readClusterFile()),
-                    setup,
-                    null,
-                    plans,
-                    createSchedule(temporary.getCluster(), plans));
+        Violations exits = new Violations();
+        try (ProcessCluster processes = new ProcessCluster(exits, setup.dimensions())) {
+            if (access == null) {
+                processes.startCluster(createSpec(setup, deployment, plans), cutsZone, deployment::configureCluster);
+                access = ClusterAccess.fromClusterFile(
+                        processes.getLocalCluster().readClusterFile());
+            } else if (!faultNames.isEmpty() && cluster.findLocalCluster() == null) {
+                throw new IllegalArgumentException("--faults needs a local cluster, so it excludes --url");
+            } else {
+                processes.attachCluster(access, cluster.findLocalCluster());
+            }
+            return runOnCluster(access, setup, saved, plans, createSchedule(processes, exits, plans));
         }
     }
 
-    private FaultSchedule createSchedule(@Nullable LocalCluster localCluster, List<RunPlan> plans) {
+    private BenchmarkSetup createSetup(@Nullable LoadedCorpus saved) {
+        CorpusShape shape = saved == null
+                ? corpus.createShape(profile)
+                : saved.pages().getCorpus().getShape();
+        BenchmarkSetup setup = new BenchmarkSetup(
+                shape,
+                traffic.createShape(profile),
+                cluster.dimensions,
+                Objects.requireNonNullElse(runs.age, profile.age));
+        requireRange("--principals", setup.traffic().principalCount(), 1, shape.userCount());
+        return setup;
+    }
+
+    private ClusterSpec createSpec(BenchmarkSetup setup, Deployment deployment, List<RunPlan> plans) {
+        if (runs.stateFile != null || runs.createWorker().count() > 1) {
+            throw new IllegalArgumentException("--state-file and --worker-count need --data-dir or --url");
+        }
+        ClusterSpec spec = cluster.createSpec(
+                        getDefaultNodes(deployment), deployment.computeSettings(setup, countNodes(deployment)))
+                .withZoneCount(deployment.zoneCount());
+        // Reports a usage error before the cluster starts.
+        parseFaults(spec.nodeRoles(), plans);
+        printProgress("Starting a temporary cluster of " + spec.nodeRoles().size() + " nodes");
+        return spec;
+    }
+
+    private String getDefaultNodes(Deployment deployment) {
+        if (deployment.zoneCount() > 0) {
+            return "all=" + NODES_PER_ZONE * deployment.zoneCount();
+        }
+        return faultNames.isEmpty() ? ClusterSpec.DEFAULT_NODES : FAULT_NODES;
+    }
+
+    private int countNodes(Deployment deployment) {
+        return cluster.createSpec(getDefaultNodes(deployment), Map.of())
+                .nodeRoles()
+                .size();
+    }
+
+    /** The scripts that start nodes themselves read this, so that a profile is defined once. */
+    private void printDeployment() throws IOException {
+        Deployment deployment = deploymentOptions.createDeployment(profile);
+        BenchmarkSetup setup = createSetup(readSavedState(runs.createWorker()));
+        int nodeCount = countNodes(deployment);
+        getCommandLine()
+                .getOut()
+                .printf(
+                        Locale.ROOT,
+                        "dimensions=%d%nzone_count=%d%ntls=%b%nbackup=%b%nerasure_interval_seconds=%d%nprofile_settings='%s'%n",
+                        setup.dimensions(),
+                        deployment.zoneCount(),
+                        deployment.tls(),
+                        deployment.backup(),
+                        deployment.computeErasureIntervalSeconds(setup, nodeCount),
+                        deployment.computeSettings(setup, nodeCount).entrySet().stream()
+                                .map(setting -> setting.getKey() + "=" + setting.getValue())
+                                .collect(Collectors.joining(" ")));
+    }
+
+    private FaultSchedule createSchedule(ProcessCluster processes, Violations exits, List<RunPlan> plans) {
         if (faultNames.isEmpty()) {
             return FaultSchedule.NONE;
         }
-        if (localCluster == null) {
-            throw new IllegalArgumentException("--faults needs a local cluster, so it excludes --url");
-        }
-        List<List<String>> nodeRoles = localCluster.readClusterFile().nodes().stream()
+        List<List<String>> nodeRoles = processes.getLocalCluster().readClusterFile().nodes().stream()
                 .map(ClusterFile.Node::roles)
                 .toList();
-        return new PeriodicFaults(localCluster, parseFaults(nodeRoles, plans), this::printProgress);
+        return new PeriodicFaults(processes, exits, parseFaults(nodeRoles, plans), outage, this::printProgress);
     }
 
     private List<NodeFault> parseFaults(List<List<String>> nodeRoles, List<RunPlan> plans) {
         List<NodeFault> faults = NodeFault.parseFaults(faultNames, nodeRoles);
-        plans.forEach(plan -> PeriodicFaults.requireDuration(plan, faults.size()));
+        plans.forEach(plan -> PeriodicFaults.requireDuration(plan, faults.size(), outage));
         return faults;
     }
 
@@ -191,7 +279,13 @@ public final class BenchCommand implements ToolCommand {
                         .options()
                         .stream()
                         .anyMatch(getCommandLine().getParseResult()::hasMatchedOption);
-        if (!saved.worker().equals(worker) || (hasCorpusOptions && !savedShape.equals(corpus.createShape()))) {
+        CorpusShape expectedShape = savedShape;
+        if (hasCorpusOptions) {
+            expectedShape = corpus.createShape(profile);
+        } else if (getCommandLine().getParseResult().hasMatchedOption("--profile")) {
+            expectedShape = savedShape.withStyles(profile.textStyle, profile.idStyle);
+        }
+        if (!saved.worker().equals(worker) || !savedShape.equals(expectedShape)) {
             throw new BenchmarkException(
                     file + " was saved with other options: " + saved.worker() + " and " + savedShape);
         }
@@ -205,9 +299,15 @@ public final class BenchCommand implements ToolCommand {
             List<RunPlan> plans,
             FaultSchedule schedule)
             throws IOException, InterruptedException {
-        if (!runs.faultedUrl.isEmpty() && !access.gatewayUrls().contains(runs.faultedUrl)) {
+        if (!access.gatewayUrls().containsAll(runs.faultedUrls)) {
             throw new IllegalArgumentException(
-                    "--faulted-url=" + runs.faultedUrl + " is not one of " + access.gatewayUrls());
+                    "--faulted-url=" + runs.faultedUrls + " must be among " + access.gatewayUrls());
+        }
+        // A worker's workspaces are complete only once every worker has loaded its blocks.
+        boolean canAge = saved != null || runs.createWorker().count() == 1;
+        if (!canAge && setup.age() > 0 && !plans.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "with --worker-count, --age needs the --state-file of an earlier --load-only");
         }
         try (ClusterDriver driver = new ClusterDriver(access, cluster.networkThreadCount, Benchmark.REQUEST_TIMEOUT)) {
             driver.checkDimensions(setup.dimensions());
@@ -216,17 +316,30 @@ public final class BenchCommand implements ToolCommand {
                     saved != null ? saved : benchmark.loadCorpus(runs.createWorker(), runs.loadConcurrency);
             List<RunMeasurements> measurements = new ArrayList<>();
             BenchmarkResults results = saveProgress(setup, loaded, measurements);
+            if (canAge && setup.age() > 0) {
+                loaded = benchmark.ageCorpus(loaded, this::invalidateStateFile);
+                results = saveProgress(setup, loaded, measurements);
+            }
             runs.receiveStartTime(getCommandLine().getOut());
             for (RunPlan plan : plans) {
                 Instant startTime = runs.computeStartTime(measurements.size());
-                if (runs.stateFile != null) {
-                    LoadedCorpus.invalidateFile(runs.stateFile);
-                }
-                measurements.add(benchmark.measureRun(loaded, plan, startTime, schedule));
-                loaded = loaded.countRun();
+                invalidateStateFile();
+                measurements.add(benchmark.measureRun(
+                        loaded, plan.addFaultedGateways(schedule.listFaultedGateways()), startTime, schedule));
+                loaded = loaded.countRun().countEdits(measurements.getLast().getCounter(RunRecorder.ACKED_EDITS));
                 results = saveProgress(setup, loaded, measurements);
             }
             return results;
+        }
+    }
+
+    private void invalidateStateFile() {
+        try {
+            if (runs.stateFile != null) {
+                LoadedCorpus.invalidateFile(runs.stateFile);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write --state-file=" + runs.stateFile, e);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a system and measures runs on it, as one worker. Its methods block. */
@@ -37,6 +38,11 @@ public final class Benchmark {
 
         /** Injects them during {@code duration} from {@code start}, and returns when the last has ended. */
         List<InjectedFault> injectFaults(Instant start, Duration duration) throws InterruptedException;
+
+        /** Returns the gateways whose requests do not count for the faults of a zone. */
+        default List<String> listFaultedGateways() {
+            return List.of();
+        }
     }
 
     public Benchmark(SystemUnderTest system, BenchmarkSetup setup, Consumer<String> progress) {
@@ -52,7 +58,19 @@ public final class Benchmark {
                 .formatted(corpus.getTotalPageCount(), corpus.getWorkspaceCount()));
         LoadResult load = new BulkLoader(system, corpus, worker)
                 .loadCorpus(concurrency, () -> waitUntilSearchable(corpus, worker), progress);
-        return new LoadedCorpus(new PageStates(corpus, new SystemClock()), worker, load, 0);
+        return new LoadedCorpus(new PageStates(corpus, new SystemClock()), worker, load, 0, 0);
+    }
+
+    /** Sends the edits that the setup's age still lacks, after running {@code beforeEdits}. Every worker must have loaded its pages. */
+    LoadedCorpus ageCorpus(LoadedCorpus loaded, Runnable beforeEdits) {
+        CorpusAger ager = new CorpusAger(system, setup, loaded);
+        if (ager.isComplete()) {
+            return loaded;
+        }
+        beforeEdits.run();
+        LoadedCorpus aged = ager.sendEdits(progress);
+        waitUntilSearchable(loaded.pages().getCorpus(), loaded.worker());
+        return aged;
     }
 
     /** Runs {@code plan}, whose warm-up begins at {@code startTime}, or at once if that is null. */
@@ -79,7 +97,7 @@ public final class Benchmark {
             // Other workers may be loading until shortly before the start.
             Thread.sleep(Math.max(0, Duration.between(Instant.now(), startTime).toMillis() - 5000));
         }
-        ResourceUsage initialUsage = system.readUsage();
+        ResourceUsage initialUsage = system.readBaselineUsage();
         Instant start = startTime == null ? Instant.now() : startTime;
         long startNanos =
                 System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
@@ -94,8 +112,9 @@ public final class Benchmark {
         List<InjectedFault> faults;
         try (OpenLoopTraffic traffic = new OpenLoopTraffic(context, startNanos)) {
             traffic.startSchedulers(random, REQUEST_TIMEOUT);
-            UsageSample first = sampleUsageUntil(traffic.getMeasurementStartNanos(), traffic, recorder);
-            UsageSample last = sampleUsageUntil(traffic.getEndNanos(), traffic, recorder);
+            UsageSample first =
+                    sampleUsageUntil(traffic.getMeasurementStartNanos(), traffic, recorder, system::readBaselineUsage);
+            UsageSample last = sampleUsageUntil(traffic.getEndNanos(), traffic, recorder, system::readUsage);
             measuredUsage = last.server.subtractUsage(first.server);
             measuredSeconds = (last.nanos - first.nanos) / 1e9;
             recorder.addToCounter(
@@ -116,6 +135,8 @@ public final class Benchmark {
         ResourceUsage settledUsage = system.readUsage().subtractUsage(initialUsage);
         recorder.addToCounter(RunRecorder.REDRAWN_EDITS, workload.getRedrawnEditCount());
         recorder.addToCounter(RunRecorder.LIVE_CHUNKS, loaded.load().chunkCount() + pages.getChunkCountChange());
+        recorder.addToCounter(RunRecorder.EARLIER_EDITS, loaded.editCount());
+        recorder.addToCounter(RunRecorder.LOADED_PAGES, loaded.load().pageCount());
         return recorder.createMeasurements(
                 start.toEpochMilli() + plan.warmupMillis(),
                 faults,
@@ -125,14 +146,18 @@ public final class Benchmark {
     private record UsageSample(long nanos, Duration generatorCpu, ResourceUsage server) {}
 
     /** Returns the sample at {@code endNanos}. The earlier ones let the driver notice restarts and new nodes. */
-    private UsageSample sampleUsageUntil(long endNanos, OpenLoopTraffic traffic, RunRecorder recorder)
+    private UsageSample sampleUsageUntil(
+            long endNanos, OpenLoopTraffic traffic, RunRecorder recorder, Supplier<ResourceUsage> readLastUsage)
             throws InterruptedException {
         while (true) {
             long remainingNanos = endNanos - System.nanoTime();
             boolean isLast = remainingNanos < SAMPLE_INTERVAL_NANOS * 3 / 2;
             Thread.sleep(Duration.ofNanos(isLast ? remainingNanos : SAMPLE_INTERVAL_NANOS));
             traffic.getPendingWork().throwIfFailed();
-            UsageSample sample = new UsageSample(System.nanoTime(), ProcessResources.getCpuTime(), system.readUsage());
+            UsageSample sample = new UsageSample(
+                    System.nanoTime(),
+                    ProcessResources.getCpuTime(),
+                    isLast ? readLastUsage.get() : system.readUsage());
             if (isLast) {
                 return sample;
             }

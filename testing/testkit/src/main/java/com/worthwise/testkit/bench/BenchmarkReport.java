@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record BenchmarkReport(
         boolean passing,
         boolean referenceWorkload,
+        boolean productionProfile,
         BenchmarkSetup setup,
         Worker worker,
         Map<String, @Nullable Number> load,
@@ -37,6 +38,9 @@ public record BenchmarkReport(
         return new BenchmarkReport(
                 !runs.isEmpty() && runs.stream().allMatch(RunReport::passing),
                 results.setup().matchesReference(),
+                results.setup().matchesProduction()
+                        && runs.stream()
+                                .allMatch(run -> run.plan().deployment().equals(Profile.PRODUCTION.getDeployment())),
                 results.setup(),
                 results.worker(),
                 figures.toMap(),

@@ -1,16 +1,42 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.testkit.workload.CorpusShape;
+import com.worthwise.testkit.workload.TextStyle;
 import com.worthwise.testkit.workload.TrafficShape;
 
-/** The parameters that all workers and runs of one benchmark share. */
-public record BenchmarkSetup(CorpusShape corpus, TrafficShape traffic, int dimensions) {
+/**
+ * The parameters that all workers and runs of one benchmark share.
+ *
+ * @param age the number of edits for each page that precede the first run
+ */
+public record BenchmarkSetup(CorpusShape corpus, TrafficShape traffic, int dimensions, double age) {
     static final int REFERENCE_DIMENSIONS = 768;
 
-    /** Returns whether only the seed, the size and the workspace IDs can differ from the reference workload. */
+    public BenchmarkSetup {
+        CorpusShape.requireRange("--age", age, 0, 1000);
+    }
+
+    /** Returns whether only the seed, the size and the workspace prefix can differ from the reference workload. */
     boolean matchesReference() {
-        return corpus.equals(CorpusShape.createReference(corpus.seed(), corpus.workspacePrefix(), corpus.chunkCount()))
-                && traffic.equals(TrafficShape.REFERENCE)
-                && dimensions == REFERENCE_DIMENSIONS;
+        return matchesProfile(Profile.REFERENCE, CorpusShape.REFERENCE_LARGE_WORKSPACE_SHARE);
+    }
+
+    /** The same for the production profile, in which the size of the large workspace is free too. */
+    boolean matchesProduction() {
+        return matchesProfile(Profile.PRODUCTION, corpus.largeWorkspaceShare());
+    }
+
+    /** Returns the size of all copies, by a linear fit to 725 bytes for a narrow chunk and 3,700 for a reference one. */
+    double estimateDiskBytes() {
+        return corpus.chunkCount() * (650 + 2.2 * dimensions + (corpus.textStyle() == TextStyle.NARROW ? 40 : 1360));
+    }
+
+    private boolean matchesProfile(Profile profile, double largeWorkspaceShare) {
+        return corpus.equals(CorpusShape.createReference(
+                                corpus.seed(), corpus.workspacePrefix(), corpus.chunkCount(), largeWorkspaceShare)
+                        .withStyles(profile.textStyle, profile.idStyle))
+                && traffic.equals(TrafficShape.REFERENCE.withRequests(profile.searchMode, profile.burstShare, 0))
+                && dimensions == REFERENCE_DIMENSIONS
+                && age >= profile.age;
     }
 }

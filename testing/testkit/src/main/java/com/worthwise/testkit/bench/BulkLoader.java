@@ -63,7 +63,7 @@ final class BulkLoader {
         if (blocks.length > 0) {
             requireAbsent(corpus.createPage(blocks[0] * blockPageCount));
         }
-        ResourceUsage initialUsage = system.readUsage();
+        ResourceUsage initialUsage = system.readBaselineUsage();
         long startNanos = System.nanoTime();
         runLoaders(concurrency, startNanos, progress);
         double ackedSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -86,7 +86,7 @@ final class BulkLoader {
     private void requireAbsent(Page page) {
         if (system.containsPage(page)) {
             throw new BenchmarkException("workspace " + page.getWorkspaceId() + " already holds "
-                    + page.getId().getDocumentId() + "; continue with the --state-file of that load, or give another"
+                    + page.getDocumentId() + "; continue with the --state-file of that load, or give another"
                     + " --workspace-prefix");
         }
     }

@@ -82,8 +82,7 @@ public final class ClusterDriver implements SystemUnderTest {
 
     @Override
     public boolean containsPage(Page page) {
-        return client.getDocument(page.getWorkspaceId(), page.getId().getDocumentId())
-                .isPresent();
+        return client.getDocument(page.getWorkspaceId(), page.getDocumentId()).isPresent();
     }
 
     @Override
@@ -109,7 +108,7 @@ public final class ClusterDriver implements SystemUnderTest {
     @Override
     public CompletableFuture<WriteOutcome> sendTracedEdit(Edit edit, Consumer<String> onGateway) {
         String uri = "/v1/workspaces/" + edit.page().getWorkspaceId() + "/documents/"
-                + edit.page().getId().getDocumentId();
+                + edit.page().getDocumentId();
         CompletableFuture<HttpResponse> sent = edit.kind() == EditKind.DELETE
                 ? gateways.sendRequest("DELETE", uri, EMPTY_BODY, requestTimeout, onGateway)
                 : gateways.sendRequest(
@@ -149,6 +148,11 @@ public final class ClusterDriver implements SystemUnderTest {
     @Override
     public ResourceUsage readUsage() {
         return metrics.readUsage();
+    }
+
+    @Override
+    public ResourceUsage readBaselineUsage() {
+        return metrics.readBaselineUsage();
     }
 
     @Override

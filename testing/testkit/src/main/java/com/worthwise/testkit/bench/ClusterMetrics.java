@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class ClusterMetrics implements AutoCloseable {
     private static final int ROLE_COUNT = ClusterSpec.parseRoles("all").size();
     private static final String ALL_ROLES = "all";
     private static final Pattern SOURCE_LABELS = Pattern.compile("activity=\"(.*?)\",source=\"(.*?)\"");
+    private static final Pattern PEER_LABEL = Pattern.compile("peer=\"(.*?)\"");
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
     private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
     private static final String DISK_BYTES = "worthwise_disk_used_bytes";
@@ -48,7 +50,7 @@ final class ClusterMetrics implements AutoCloseable {
         this.access = access;
         this.gateways = gateways;
         this.threads = threads;
-        access.embedderUrls().forEach(url -> embedders.add(new ProcessMetrics(URI.create(url), "embedder")));
+        access.embedderUrls().forEach(url -> embedders.add(new ProcessMetrics(URI.create(url), "embedder", "")));
     }
 
     synchronized ResourceUsage readUsage() {
@@ -58,25 +60,49 @@ final class ClusterMetrics implements AutoCloseable {
                 .map(ProcessMetrics::refreshValues)
                 .toList()
                 .forEach(CompletableFuture::join);
-        if (nodes.stream().allMatch(node -> node.cpuSeconds.total == 0)) {
+        if (nodes.stream().noneMatch(node -> node.counters.hasSample())) {
             throw new BenchmarkException("no node of " + access + " serves " + CPU_SECONDS + " at /metrics; addresses="
                     + nodesByAddress.keySet());
         }
         return new ResourceUsage(
                 nodes.stream()
-                        .collect(Collectors.toMap(node -> node.roles, node -> node.cpuSeconds.total, Double::sum)),
-                embedders.stream().allMatch(embedder -> embedder.cpuSeconds.total == 0)
+                        .collect(Collectors.toMap(
+                                node -> node.roles, node -> node.counters.getTotal(CPU_SECONDS), Double::sum)),
+                embedders.stream().noneMatch(embedder -> embedder.counters.hasSample())
                         ? null
                         : embedders.stream()
-                                .mapToDouble(embedder -> embedder.cpuSeconds.total)
+                                .mapToDouble(embedder -> embedder.counters.getTotal(CPU_SECONDS))
                                 .sum(),
                 nodes.stream()
-                        .mapToLong(node -> (long) node.embeddedChunks.total)
+                        .mapToLong(node -> (long) node.counters.getTotal(EMBEDDED_CHUNKS))
                         .sum(),
                 nodes.stream().mapToLong(node -> node.residentBytes).sum(),
                 nodes.stream().mapToLong(node -> node.diskBytes).sum(),
                 (int) nodes.stream().filter(node -> !node.isReachable).count(),
-                sumIoCounts(nodes));
+                sumIoCounts(nodes),
+                new ResourceUsage.Topology(
+                        (int) nodes.stream().filter(node -> node.isReachable).count(),
+                        (int) nodes.stream()
+                                .map(node -> node.failureDomain)
+                                .distinct()
+                                .count(),
+                        getScheme().equals("https")));
+    }
+
+    synchronized ResourceUsage readBaselineUsage() {
+        long nowNanos = System.nanoTime();
+        ResourceUsage usage = readUsage();
+        Stream.concat(nodesByAddress.values().stream(), embedders.stream())
+                .filter(process -> !process.isReachable)
+                .forEach(process -> {
+                    process.counters.startPeriod(nowNanos);
+                    process.ioCounters.startPeriod(nowNanos);
+                });
+        return usage;
+    }
+
+    private String getScheme() {
+        return URI.create(access.gatewayUrls().getFirst()).getScheme();
     }
 
     /** Nodes on one machine that report the reads of the same device or cgroup count them once. */
@@ -84,9 +110,9 @@ final class ClusterMetrics implements AutoCloseable {
         Map<String, Double> counts = new TreeMap<>();
         Set<String> readSources = new HashSet<>();
         for (ProcessMetrics node : nodes) {
-            node.ioCounters.forEach((figureName, value) -> {
+            node.ioCounters.getTotals().forEach((figureName, value) -> {
                 if (!figureName.equals(IoCounter.DISK_READS.figureName) || readSources.add(node.readSource)) {
-                    counts.merge(figureName, value.total, Double::sum);
+                    counts.merge(figureName, value, Double::sum);
                 }
             });
         }
@@ -107,26 +133,17 @@ final class ClusterMetrics implements AutoCloseable {
             throw new BenchmarkException("GET /v1/admin/cluster failed with status " + response.status() + ": "
                     + new String(response.body(), StandardCharsets.UTF_8));
         }
-        String scheme = URI.create(access.gatewayUrls().getFirst()).getScheme();
+
         for (JsonNode node : ClusterDriver.readJson(response).path("nodes")) {
             String roles =
                     node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining("+"));
             nodesByAddress.computeIfAbsent(
                     node.path("address").asText(),
                     address -> new ProcessMetrics(
-                            URI.create(scheme + "://" + address),
-                            node.path("roles").size() == ROLE_COUNT ? ALL_ROLES : roles));
-        }
-    }
-
-    /** The total of a counter across restarts of its process. */
-    private static final class RestartingCounter {
-        private double lastValue;
-        private double total;
-
-        void updateValue(double value) {
-            total += value >= lastValue ? value - lastValue : value;
-            lastValue = value;
+                            URI.create(access.nodeUrlsByName()
+                                    .getOrDefault(node.path("name").asText(), getScheme() + "://" + address)),
+                            node.path("roles").size() == ROLE_COUNT ? ALL_ROLES : roles,
+                            node.path("failure_domain").asText()));
         }
     }
 
@@ -134,15 +151,18 @@ final class ClusterMetrics implements AutoCloseable {
         private final URI origin;
         private final String roles;
         private final HttpClient client;
-        private final RestartingCounter cpuSeconds = new RestartingCounter();
-        private final RestartingCounter embeddedChunks = new RestartingCounter();
-        private final Map<String, RestartingCounter> ioCounters = new TreeMap<>();
+        private final String failureDomain;
+        private final ProcessCounters counters = new ProcessCounters();
+        private final ProcessCounters ioCounters = new ProcessCounters();
         private String readSource = "";
         private long residentBytes;
         private long diskBytes;
+        private double erasurePassCount;
+        private double erasedBytes;
         private boolean isReachable;
 
-        ProcessMetrics(URI origin, String roles) {
+        ProcessMetrics(URI origin, String roles, String failureDomain) {
+            this.failureDomain = failureDomain;
             this.origin = origin;
             this.roles = roles;
             this.client = new NettyHttpClient(origin, threads, 4, access.caFile());
@@ -161,15 +181,16 @@ final class ClusterMetrics implements AutoCloseable {
         }
 
         private void parseValues(String text) {
-            cpuSeconds.updateValue(requireValue(text, CPU_SECONDS));
+            Map<String, Double> values = new HashMap<>(Map.of(CPU_SECONDS, requireValue(text, CPU_SECONDS)));
             if (!embedders.contains(this)) {
                 residentBytes = (long) requireValue(text, RESIDENT_BYTES);
                 diskBytes = (long) requireValue(text, DISK_BYTES);
                 parseIoCounters(text);
                 if (roles.equals(ALL_ROLES) || roles.contains("vector")) {
-                    embeddedChunks.updateValue(requireValue(text, EMBEDDED_CHUNKS));
+                    values.put(EMBEDDED_CHUNKS, requireValue(text, EMBEDDED_CHUNKS));
                 }
             }
+            counters.addSample(values, System.nanoTime());
         }
 
         private void parseIoCounters(String text) {
@@ -182,16 +203,31 @@ final class ClusterMetrics implements AutoCloseable {
                     Matcher labels = SOURCE_LABELS.matcher(line);
                     sums.merge(
                             counter.figureName + (labels.find() ? "." + labels.group(2) + "." + labels.group(1) : ""),
-                            Double.parseDouble(line.substring(valueIndex)) / counter.figureDivisor,
+                            convertValue(counter, line, Double.parseDouble(line.substring(valueIndex)))
+                                    / counter.figureDivisor,
                             Double::sum);
                     if (counter == IoCounter.DISK_READS) {
                         readSource = origin.getHost() + line.substring(0, valueIndex);
                     }
                 }
             }
-            sums.forEach((figureName, sum) -> ioCounters
-                    .computeIfAbsent(figureName, _ -> new RestartingCounter())
-                    .updateValue(sum));
+            ioCounters.addSample(sums, System.nanoTime());
+        }
+
+        private double convertValue(IoCounter counter, String line, double value) {
+            return switch (counter) {
+                case ZONE_BYTES -> {
+                    Matcher label = PEER_LABEL.matcher(line);
+                    ProcessMetrics peer = label.find() ? nodesByAddress.get(label.group(1)) : null;
+                    yield peer != null && !peer.failureDomain.equals(failureDomain) ? value : 0;
+                }
+                case ERASED_BYTES -> {
+                    erasedBytes += (value >= erasurePassCount ? value - erasurePassCount : value) * diskBytes;
+                    erasurePassCount = value;
+                    yield erasedBytes;
+                }
+                default -> value;
+            };
         }
 
         private double requireValue(String text, String name) {

@@ -83,7 +83,7 @@ public final class ClusterOptions {
         if (apiKey.isEmpty()) {
             throw new IllegalArgumentException("--url needs the environment variable WORTHWISE_API_KEY");
         }
-        return new ClusterAccess(gatewayUrls, apiKey, caFile, embedderUrls);
+        return new ClusterAccess(gatewayUrls, apiKey, caFile, embedderUrls, Map.of());
     }
 
     /** Returns null unless {@code --data-dir} is given. */

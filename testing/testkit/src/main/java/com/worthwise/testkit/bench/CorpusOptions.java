@@ -2,7 +2,12 @@ package com.worthwise.testkit.bench;
 
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.FilterShape;
+import com.worthwise.testkit.workload.IdStyle;
+import com.worthwise.testkit.workload.TextStyle;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options that determine the loaded pages. */
@@ -60,7 +65,22 @@ final class CorpusOptions {
                     "Readers, attributes and filters: reference, many-principals, reader-lists, guest, own-topics, other-topics, unique-value, range or revocation.")
     private String filterShape = "reference";
 
-    CorpusShape createShape() {
+    @Option(
+            names = "--text",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "STYLE",
+            description =
+                    "reference, prose with long words and identifiers, or narrow with three words in a paragraph. Production: prose.")
+    private @Nullable TextStyle textStyle;
+
+    @Option(
+            names = "--ids",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "STYLE",
+            description = "reference, or uuid for workspaces, documents and principals. Production: uuid.")
+    private @Nullable IdStyle idStyle;
+
+    CorpusShape createShape(Profile profile) {
         Long chunkCount = size.matches("\\d{1,12}") ? Long.valueOf(size) : CHUNK_COUNTS.get(size);
         if (chunkCount == null) {
             throw new IllegalArgumentException("--size=" + size + " must be small, medium, large or a chunk count");
@@ -78,6 +98,8 @@ final class CorpusOptions {
                 restrictedShare,
                 readerCount,
                 userCount,
-                FilterShape.parseName(filterShape));
+                FilterShape.parseName(filterShape),
+                Objects.requireNonNullElse(textStyle, profile.textStyle),
+                Objects.requireNonNullElse(idStyle, profile.idStyle));
     }
 }

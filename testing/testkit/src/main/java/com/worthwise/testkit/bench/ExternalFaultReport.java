@@ -33,7 +33,8 @@ public record ExternalFaultReport(
         for (Map.Entry<String, Long> fault : faults.reversed()) {
             int startWindow =
                     Math.clamp((fault.getValue() - FaultReport.LEAD_MILLIS) / Series.WINDOW_MILLIS, 0, endWindow);
-            reports.addFirst(new Period(run, startWindow, endWindow).createReport(fault.getKey(), fault.getValue()));
+            reports.addFirst(
+                    new Period(run, startWindow, endWindow, true).createReport(fault.getKey(), fault.getValue()));
             endWindow = startWindow;
         }
         return reports;
@@ -46,7 +47,7 @@ public record ExternalFaultReport(
                 Rule.requireAtMost(name + ".failed_searches", (double) failedSearchCount, 0, 0));
     }
 
-    private record Period(RunMeasurements run, int startWindow, int endWindow) {
+    record Period(RunMeasurements run, int startWindow, int endWindow, boolean excludesOwnGateways) {
         ExternalFaultReport createReport(String name, long startMillis) {
             long[] searches = subtractSeries(Series.SEARCHES, Series.OWN_GATEWAY_SEARCHES);
             long[] degradedSearches = subtractSeries(Series.DEGRADED_SEARCHES, Series.OWN_GATEWAY_DEGRADED_SEARCHES);
@@ -60,10 +61,11 @@ public record ExternalFaultReport(
                     100.0
                             * Arrays.stream(degradedSearches).sum()
                             / Math.max(1, Arrays.stream(searches).sum()),
-                    sumSeries(Series.FAILED_SEARCHES)
-                            + sumSeries(Series.PARTIAL_SEARCHES)
-                            - sumSeries(Series.OWN_GATEWAY_FAILED_SEARCHES),
-                    sumSeries(Series.FAILED_WRITES) - sumSeries(Series.OWN_GATEWAY_FAILED_WRITES),
+                    Arrays.stream(subtractSeries(Series.FAILED_SEARCHES, Series.OWN_GATEWAY_FAILED_SEARCHES))
+                                    .sum()
+                            + sumSeries(Series.PARTIAL_SEARCHES),
+                    Arrays.stream(subtractSeries(Series.FAILED_WRITES, Series.OWN_GATEWAY_FAILED_WRITES))
+                            .sum(),
                     sumSeries(Series.OWN_GATEWAY_SEARCHES) + sumSeries(Series.OWN_GATEWAY_WRITES),
                     sumSeries(Series.OWN_GATEWAY_DEGRADED_SEARCHES) + sumSeries(Series.OWN_GATEWAY_DEGRADED_WRITES));
         }
@@ -74,7 +76,8 @@ public record ExternalFaultReport(
 
         private long[] subtractSeries(Series total, Series part) {
             return IntStream.range(startWindow, endWindow)
-                    .mapToLong(window -> run.getWindows(total)[window] - run.getWindows(part)[window])
+                    .mapToLong(window ->
+                            run.getWindows(total)[window] - (excludesOwnGateways ? run.getWindows(part)[window] : 0))
                     .toArray();
         }
     }

@@ -1,16 +1,17 @@
 package com.worthwise.testkit.bench;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The faults that someone else injects into one machine during a run.
+ * The faults that someone else injects into one machine or zone during a run.
  *
- * @param gatewayUrl the gateway of that machine, or an empty string
+ * @param gatewayUrls the gateways that the faults hit, whose requests are reported separately
  * @param startMillisByName counted from the end of the warm-up. A fault must not begin earlier
  */
-public record ExternalFaults(String gatewayUrl, Map<String, Long> startMillisByName) {
-    static final ExternalFaults NONE = new ExternalFaults("", Map.of());
+public record ExternalFaults(List<String> gatewayUrls, Map<String, Long> startMillisByName) {
+    static final ExternalFaults NONE = new ExternalFaults(List.of(), Map.of());
 
     void requireWithin(long durationMillis) {
         startMillisByName.forEach((name, startMillis) -> {

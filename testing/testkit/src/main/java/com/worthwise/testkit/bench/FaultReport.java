@@ -1,12 +1,11 @@
 package com.worthwise.testkit.bench;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /**
- * The effect of one fault on the requests that were scheduled from shortly before it until shortly before the next one.
+ * The effect of one fault on the requests that were scheduled from shortly before it until shortly before the next one. That of a
+ * zone leaves out the requests to the zone's own gateways.
  *
  * @param startSeconds counted from the end of the warm-up
  * @param recoverySeconds from the node's resumption or restart until it served
@@ -43,10 +42,10 @@ public record FaultReport(
         if (fault.role().equals("gateway")) {
             return List.of();
         }
-        boolean isLog = fault.role().equals("log");
+        boolean hasLogNode = fault.role().equals("log") || fault.affectsZone();
         return List.of(
-                createRule("search_seconds", degradedSearchSeconds, isLog ? 1 : 0),
-                createRule("write_seconds", degradedWriteSeconds, isLog ? 2 : 0),
+                createRule("search_seconds", degradedSearchSeconds, hasLogNode ? 1 : 0),
+                createRule("write_seconds", degradedWriteSeconds, hasLogNode ? 2 : 0),
                 createRule("failed_searches", (double) failedSearchCount, 0));
     }
 
@@ -56,20 +55,18 @@ public record FaultReport(
 
     private static FaultReport fromWindows(
             RunMeasurements run, InjectedFault injected, int startWindow, int endWindow) {
-        Function<Series, long[]> getWindows = name -> Arrays.copyOfRange(run.getWindows(name), startWindow, endWindow);
+        ExternalFaultReport effect = new ExternalFaultReport.Period(
+                        run, startWindow, endWindow, injected.fault().affectsZone())
+                .createReport(injected.nodeName(), injected.startMillis() - run.startEpochMillis());
         return new FaultReport(
                 injected.fault(),
                 injected.nodeName(),
-                (injected.startMillis() - run.startEpochMillis()) / 1e3,
+                effect.startSeconds(),
                 (injected.readyMillis() - injected.endMillis()) / 1e3,
                 injected.readyMillis() <= run.startEpochMillis() + run.plan().durationMillis(),
-                DegradedInterval.sumSeconds(DegradedInterval.findIntervals(
-                        getWindows.apply(Series.SEARCHES), getWindows.apply(Series.DEGRADED_SEARCHES))),
-                DegradedInterval.sumSeconds(DegradedInterval.findIntervals(
-                        getWindows.apply(Series.WRITES), getWindows.apply(Series.DEGRADED_WRITES))),
-                Arrays.stream(getWindows.apply(Series.FAILED_SEARCHES)).sum()
-                        + Arrays.stream(getWindows.apply(Series.PARTIAL_SEARCHES))
-                                .sum(),
-                Arrays.stream(getWindows.apply(Series.FAILED_WRITES)).sum());
+                effect.degradedSearchSeconds(),
+                effect.degradedWriteSeconds(),
+                effect.failedSearchCount(),
+                effect.failedWriteCount());
     }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the time from an edit's ack to the first search response that holds its new chunk, by searching for that
- * chunk's text repeatedly. The page must get no other edit meanwhile.
+ * chunk's text repeatedly. The page must get no other edit meanwhile, except the later saves of a typing session, whose
+ * revision of the chunk counts too.
  */
 final class FreshnessProbe {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -33,8 +34,9 @@ final class FreshnessProbe {
     private final long version;
     private final String chunkText;
     private final long ackNanos;
+    private final boolean isTyping;
 
-    FreshnessProbe(RunContext context, Edit edit, long version, String chunkText, long ackNanos) {
+    FreshnessProbe(RunContext context, Edit edit, long version, String chunkText, long ackNanos, boolean isTyping) {
         this.system = context.system();
         this.workload = context.workload();
         this.recorder = context.recorder();
@@ -42,6 +44,7 @@ final class FreshnessProbe {
         this.version = version;
         this.chunkText = chunkText;
         this.ackNanos = ackNanos;
+        this.isTyping = isTyping;
     }
 
     /** Returns the nanoseconds since the ack, which exceed {@link #TIMEOUT} if the chunk was not found. */
@@ -65,7 +68,7 @@ final class FreshnessProbe {
         if ((result != null && containsChunk(result)) || elapsedNanos > TIMEOUT.toNanos()) {
             return CompletableFuture.completedFuture(elapsedNanos);
         }
-        if (result != null && claimsVersion(result)) {
+        if (result != null && !isTyping && claimsVersion(result)) {
             // An approximate index may miss the chunk, which recall accounts for. An exact search may not.
             if (!search.isExact()) {
                 return searchForChunk(true);
@@ -73,7 +76,7 @@ final class FreshnessProbe {
             recorder.recordViolation(new Violation(
                     Promise.FRESHNESS_IS_TRUTHFUL,
                     "an exact search in workspaceId=" + search.getWorkspaceId() + " lacks the new chunk of documentId="
-                            + edit.page().getId().getDocumentId() + " version=" + version + " despite "
+                            + edit.page().getDocumentId() + " version=" + version + " despite "
                             + result.freshness()));
             return CompletableFuture.completedFuture(elapsedNanos);
         }
@@ -89,9 +92,17 @@ final class FreshnessProbe {
     }
 
     private boolean containsChunk(SearchResult result) {
-        String documentId = edit.page().getId().getDocumentId();
+        String documentId = edit.page().getDocumentId();
         byte[] text = chunkText.getBytes(StandardCharsets.UTF_8);
         return result.hits().stream()
-                .anyMatch(hit -> hit.documentId().equals(documentId) && Arrays.equals(hit.text(), text));
+                .anyMatch(hit -> hit.documentId().equals(documentId)
+                        && (Arrays.equals(hit.text(), text) || (isTyping && isFromLaterSave(hit))));
+    }
+
+    /** An unchanged chunk is also returned at a later version, so the text must be one that this save did not have. */
+    private boolean isFromLaterSave(SearchResult.Hit hit) {
+        return hit.version() > version
+                && !new String(edit.page().createText(), StandardCharsets.UTF_8)
+                        .contains(new String(hit.text(), StandardCharsets.UTF_8));
     }
 }

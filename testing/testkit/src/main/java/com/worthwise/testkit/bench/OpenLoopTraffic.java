@@ -8,9 +8,12 @@ import com.worthwise.testkit.workload.EditKind;
 import com.worthwise.testkit.workload.Search;
 import com.worthwise.testkit.workload.SearchResult;
 import com.worthwise.testkit.workload.SizeClass;
+import com.worthwise.testkit.workload.TrafficShape;
+import com.worthwise.testkit.workload.TypingSession;
 import com.worthwise.testkit.workload.Workload;
 import com.worthwise.testkit.workload.WriteOutcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +116,7 @@ final class OpenLoopTraffic implements AutoCloseable {
 
     private void sendRequest(long scheduledNanos, RandomGenerator random, long maxSendDelayNanos) {
         long delayNanos = System.nanoTime() - scheduledNanos;
-        int window = (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
+        int window = computeWindow(scheduledNanos);
         if (window >= 0) {
             recorder.recordLatency(RunRecorder.SEND_DELAY, delayNanos);
         } else if (random.nextDouble() * (measurementStartNanos - startNanos) > 2.0 * (scheduledNanos - startNanos)) {
@@ -120,45 +124,100 @@ final class OpenLoopTraffic implements AutoCloseable {
             return;
         }
         boolean isEdit = random.nextDouble(plan.editsPerSecond() + plan.searchesPerSecond()) < plan.editsPerSecond();
-        if (delayNanos <= maxSendDelayNanos) {
-            pending.trackFuture(
-                    isEdit ? sendEdit(scheduledNanos, window, random) : sendSearch(scheduledNanos, window, random));
+        if (delayNanos > maxSendDelayNanos) {
+            if (isEdit) {
+                recordWrite(window, delayNanos, "generator_overloaded", false);
+            } else {
+                recordFailedSearch(window, "generator_overloaded");
+            }
         } else if (isEdit) {
-            recordWrite(window, delayNanos, "generator_overloaded", false);
+            startEdits(scheduledNanos, random);
         } else {
-            recordFailedSearch(window, "generator_overloaded");
+            startSearches(scheduledNanos, window, random);
         }
     }
 
-    private CompletableFuture<Boolean> sendEdit(long scheduledNanos, int window, RandomGenerator random) {
-        Edit edit = workload.createEdit(random);
+    /** A typing session, like a burst, replaces as many arrivals as it has requests, so the mean rate stays the same. */
+    private void startEdits(long scheduledNanos, RandomGenerator random) {
+        if (random.nextDouble() >= workload.getTrafficShape().typingShare()) {
+            Edit edit = workload.createEdit(random);
+            pending.trackFuture(sendEdit(edit, scheduledNanos, false, random)
+                    .thenCompose(Function.identity())
+                    .thenRun(() -> workload.releasePage(edit)));
+        } else if (random.nextInt(TypingSession.SAVE_COUNT) == 0) {
+            RandomGenerator sessionRandom = new SplittableRandom(random.nextLong());
+            pending.trackFuture(CompletableFuture.runAsync(
+                    () -> runTypingSession(scheduledNanos, sessionRandom), Thread::startVirtualThread));
+        }
+    }
+
+    private void startSearches(long scheduledNanos, int window, RandomGenerator random) {
+        List<Search> searches;
+        if (random.nextDouble() >= workload.getTrafficShape().burstShare()) {
+            searches = List.of(workload.createSearch(random));
+        } else if (random.nextInt(TrafficShape.BURST_SIZE) == 0) {
+            searches = workload.createBurst(random);
+        } else {
+            return;
+        }
+        boolean isCold = markWarm(searches.getFirst().getWorkspace(), scheduledNanos);
+        searches.forEach(search -> pending.trackFuture(sendSearch(search, isCold, scheduledNanos, window)));
+    }
+
+    /** A save waits for the response to the previous one, and that wait counts as its latency. */
+    private void runTypingSession(long firstSaveNanos, RandomGenerator random) {
+        TypingSession session = workload.startTypingSession(random);
+        if (session == null) {
+            return;
+        }
+        List<CompletableFuture<Boolean>> probes = new ArrayList<>();
+        long scheduledNanos = firstSaveNanos;
+        Edit edit;
+        do {
+            while (System.nanoTime() < scheduledNanos) {
+                LockSupport.parkNanos(scheduledNanos - System.nanoTime());
+            }
+            edit = session.createEdit();
+            probes.add(sendEdit(edit, scheduledNanos, true, random).join());
+            scheduledNanos += TypingSession.SAVE_INTERVAL.toNanos();
+        } while (probes.size() < TypingSession.SAVE_COUNT
+                && Math.max(scheduledNanos, System.nanoTime() - Benchmark.REQUEST_TIMEOUT.toNanos()) < endNanos
+                && !closed);
+        probes.forEach(CompletableFuture::join);
+        workload.releasePage(edit);
+    }
+
+    private int computeWindow(long scheduledNanos) {
+        return (int) Math.floorDiv(scheduledNanos - measurementStartNanos, WINDOW_NANOS);
+    }
+
+    /** The result completes with the response, and its value once the edit's freshness probe has ended, if it has one. */
+    private CompletableFuture<CompletableFuture<Boolean>> sendEdit(
+            Edit edit, long scheduledNanos, boolean isTyping, RandomGenerator random) {
+        int window = computeWindow(scheduledNanos);
         markWarm(edit.page().getId().workspace(), scheduledNanos);
         String probeText = random.nextDouble() < probeProbability ? workload.findNewChunk(edit) : null;
         AtomicBoolean gatewayFaulted = new AtomicBoolean();
         return context.system()
                 .sendTracedEdit(edit, url -> recordAttempt(url, gatewayFaulted))
-                .thenCompose(outcome -> {
+                .thenApply(outcome -> {
                     long nowNanos = System.nanoTime();
                     workload.completeEdit(edit, outcome);
                     countEdit(edit, outcome);
                     recordWrite(window, nowNanos - scheduledNanos, describeError(outcome), gatewayFaulted.get());
                     if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
-                        workload.releasePage(edit);
                         return DONE;
                     }
-                    return new FreshnessProbe(context, edit, version, probeText, nowNanos)
+                    return new FreshnessProbe(context, edit, version, probeText, nowNanos, isTyping)
                             .measureDelay()
                             .thenApply(delayNanos -> {
-                                workload.releasePage(edit);
                                 recordProbe(window, delayNanos);
                                 return true;
                             });
                 });
     }
 
-    private CompletableFuture<Boolean> sendSearch(long scheduledNanos, int window, RandomGenerator random) {
-        Search search = workload.createSearch(random);
-        boolean isCold = markWarm(search.getWorkspace(), scheduledNanos);
+    private CompletableFuture<Boolean> sendSearch(Search search, boolean isCold, long scheduledNanos, int window) {
         AtomicBoolean gatewayFaulted = new AtomicBoolean();
         return context.system()
                 .sendTracedSearch(search, url -> recordAttempt(url, gatewayFaulted))
@@ -194,6 +253,7 @@ final class OpenLoopTraffic implements AutoCloseable {
 
     private void countEdit(Edit edit, WriteOutcome outcome) {
         recorder.addToCounter(RunRecorder.ALL_EDITS, 1);
+        recorder.addToCounter(RunRecorder.ACKED_EDITS, outcome instanceof WriteOutcome.Acked ? 1 : 0);
         if (outcome instanceof WriteOutcome.Acked && edit.kind().changesOneParagraph()) {
             recorder.addToCounter(RunRecorder.PARAGRAPH_EDITS, 1);
         } else if (outcome instanceof WriteOutcome.Acked && edit.kind() == EditKind.CREATE) {
@@ -224,7 +284,7 @@ final class OpenLoopTraffic implements AutoCloseable {
 
     /** A request that moves on to another gateway has first waited for the connection to the faulted one. */
     private void recordAttempt(String gatewayUrl, AtomicBoolean gatewayFaulted) {
-        if (plan.externalFaults().gatewayUrl().equals(gatewayUrl)) {
+        if (plan.externalFaults().gatewayUrls().contains(gatewayUrl)) {
             gatewayFaulted.set(true);
         }
     }

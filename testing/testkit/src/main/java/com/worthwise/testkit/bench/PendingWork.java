@@ -30,10 +30,15 @@ final class PendingWork {
         }
     }
 
-    void waitUntilDone(Duration timeout) {
+    /** Returns whether all futures completed within {@code timeout}. */
+    boolean pollUntilDone(Duration timeout) {
         boolean isDone = Polling.waitUntil(timeout, () -> pendingCount.get() == 0);
         throwIfFailed();
-        if (!isDone) {
+        return isDone;
+    }
+
+    void waitUntilDone(Duration timeout) {
+        if (!pollUntilDone(timeout)) {
             throw new BenchmarkException(pendingCount + " requests are unfinished after " + timeout.toSeconds() + " s");
         }
     }

@@ -21,7 +21,7 @@ final class ReportTable {
     void printReport(BenchmarkReport report) {
         output.printf(
                 "%n%s workload, seed %d, %d dimensions%n",
-                report.referenceWorkload() ? "Reference" : "Modified",
+                report.referenceWorkload() ? "Reference" : report.productionProfile() ? "Production" : "Modified",
                 report.setup().corpus().seed(),
                 report.setup().dimensions());
         if (report.worker().count() > 1) {

@@ -19,7 +19,37 @@ public record ResourceUsage(
         long residentBytes,
         long diskBytes,
         int unreachableNodeCount,
-        Map<String, Double> ioCounts) {
+        Map<String, Double> ioCounts,
+        Topology topology) {
+
+    /** {@code zoneCount} counts the failure domains of all nodes, reachable or not. */
+    public record Topology(int reachableNodeCount, int zoneCount, boolean tls) {}
+
+    /** Creates the usage of a system that reports no topology. */
+    public ResourceUsage(
+            Map<String, Double> cpuSecondsByRole,
+            @Nullable Double embedderCpuSeconds,
+            long embeddedChunkCount,
+            long residentBytes,
+            long diskBytes,
+            int unreachableNodeCount,
+            Map<String, Double> ioCounts) {
+        this(
+                cpuSecondsByRole,
+                embedderCpuSeconds,
+                embeddedChunkCount,
+                residentBytes,
+                diskBytes,
+                unreachableNodeCount,
+                ioCounts,
+                new Topology(0, 0, false));
+    }
+
+    /** Returns NaN if no node has {@code counter}. */
+    double getCount(IoCounter counter) {
+        return ioCounts.getOrDefault(counter.figureName, Double.NaN);
+    }
+
     double sumCpuSeconds() {
         return cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -41,6 +71,7 @@ public record ResourceUsage(
                 residentBytes,
                 diskBytes,
                 Math.max(unreachableNodeCount, earlier.unreachableNodeCount),
-                counts);
+                counts,
+                topology);
     }
 }

@@ -8,6 +8,10 @@ public record Rule(String name, @Nullable Double value, String comparison, doubl
         return new Rule(name, Figures.roundValue(value), "<=", limit, goal, Double.isFinite(value) && value <= limit);
     }
 
+    static Rule requireEqual(String name, int value, int expected) {
+        return new Rule(name, (double) value, "=", expected, expected, value == expected);
+    }
+
     static Rule requireAtLeast(String name, double value, double limit, double goal) {
         return new Rule(name, Figures.roundValue(value), ">=", limit, goal, Double.isFinite(value) && value >= limit);
     }

@@ -54,17 +54,28 @@ final class RunOptions {
             paramLabel = "NAME=DURATION",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             description =
-                    "Report the degraded time of faults that you inject into one machine, at these times after the warm-up.")
+                    "Report the degraded time of faults that you inject into one machine or zone, at these times after the warm-up.")
     private Map<String, Duration> faultStartsByName = new TreeMap<>();
 
     @Option(
             names = "--faulted-url",
+            split = ",",
             paramLabel = "URL",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "The gateway of that machine, whose requests are reported separately.")
-    String faultedUrl = "";
+            description = "The gateways of that machine or zone, whose requests are reported separately.")
+    List<String> faultedUrls = new ArrayList<>();
 
-    @Option(names = "--load-only", description = "Load the pages and stop.")
+    @Option(
+            names = "--age",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            paramLabel = "X",
+            description = "Before the first run, send edits until there have been X for each page. Production: 3.")
+    @Nullable
+    Double age;
+
+    @Option(
+            names = "--load-only",
+            description = "Load the pages and stop. One of several workers ages them only in a later call.")
     boolean loadOnly;
 
     @Option(names = "--load-concurrency", paramLabel = "N", description = "Bulk requests in flight.")
@@ -107,7 +118,7 @@ final class RunOptions {
         return new Worker(workerIndex, workerCount);
     }
 
-    List<RunPlan> createPlans() {
+    List<RunPlan> createPlans(Deployment deployment) {
         if (loadOnly) {
             return List.of();
         }
@@ -116,7 +127,7 @@ final class RunOptions {
         }
         Map<String, Long> startMillisByName = new TreeMap<>();
         faultStartsByName.forEach((name, start) -> startMillisByName.put(name, start.toMillis()));
-        ExternalFaults faults = new ExternalFaults(faultedUrl, startMillisByName);
+        ExternalFaults faults = new ExternalFaults(faultedUrls, startMillisByName);
         faults.requireWithin(duration.toMillis());
         return editRates.stream()
                 .map(rate -> new RunPlan(
@@ -125,7 +136,8 @@ final class RunOptions {
                         warmup.toMillis(),
                         duration.toMillis(),
                         recallSampleCount,
-                        faults))
+                        faults,
+                        deployment))
                 .toList();
     }
 

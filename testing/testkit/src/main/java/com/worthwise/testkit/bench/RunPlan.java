@@ -2,6 +2,9 @@ package com.worthwise.testkit.bench;
 
 import static com.worthwise.testkit.workload.CorpusShape.requireRange;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The parameters of one measured run. The rates are for all workers together.
  *
@@ -13,7 +16,8 @@ public record RunPlan(
         long warmupMillis,
         long durationMillis,
         int recallSampleCount,
-        ExternalFaults externalFaults) {
+        ExternalFaults externalFaults,
+        Deployment deployment) {
     public RunPlan {
         requireRange("editsPerSecond", editsPerSecond, 0, 1e7);
         requireRange("searchesPerSecond", searchesPerSecond, 0, 1e7);
@@ -28,6 +32,26 @@ public record RunPlan(
             long warmupMillis,
             long durationMillis,
             int recallSampleCount) {
-        this(editsPerSecond, searchesPerSecond, warmupMillis, durationMillis, recallSampleCount, ExternalFaults.NONE);
+        this(
+                editsPerSecond,
+                searchesPerSecond,
+                warmupMillis,
+                durationMillis,
+                recallSampleCount,
+                ExternalFaults.NONE,
+                Deployment.PLAIN);
+    }
+
+    RunPlan addFaultedGateways(List<String> gatewayUrls) {
+        List<String> allUrls = Stream.concat(externalFaults.gatewayUrls().stream(), gatewayUrls.stream())
+                .toList();
+        return new RunPlan(
+                editsPerSecond,
+                searchesPerSecond,
+                warmupMillis,
+                durationMillis,
+                recallSampleCount,
+                new ExternalFaults(allUrls, externalFaults.startMillisByName()),
+                deployment);
     }
 }

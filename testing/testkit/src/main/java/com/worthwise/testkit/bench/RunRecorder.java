@@ -36,12 +36,15 @@ final class RunRecorder {
     // Counters that include the warm-up.
     static final String VIOLATION_PREFIX = "violation.";
     static final String ALL_EDITS = "all_edits";
+    static final String ACKED_EDITS = "acked_edits";
     static final String PROBE_SEARCHES = "probe_searches";
     static final String REDRAWN_EDITS = "redrawn_edits";
     static final String PARAGRAPH_EDITS = "paragraph_edits";
     static final String CREATED_CHUNKS = "created_chunks";
 
     // Counters that are set after the run.
+    static final String EARLIER_EDITS = "earlier_edits";
+    static final String LOADED_PAGES = "loaded_pages";
     static final String LIVE_CHUNKS = "live_chunks";
     static final String RECALL_SAMPLES_PREFIX = "recall_samples.";
     static final String RECALL_MILLIONTHS_PREFIX = "recall_millionths.";

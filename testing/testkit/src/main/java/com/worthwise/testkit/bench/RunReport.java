@@ -65,6 +65,7 @@ public record RunReport(
         List<Rule> rules = faults.isEmpty() && externalFaults.isEmpty()
                 ? evaluateRules(run, latencies, trafficIsComplete)
                 : evaluateFaultRules(run, faults, externalFaults);
+        rules.addAll(run.plan().deployment().evaluateRules(run.server()));
         return new RunReport(
                 rules.stream().allMatch(Rule::passed),
                 run.plan(),
@@ -102,7 +103,11 @@ public record RunReport(
                     .addValue(
                             "resident_bytes_per_chunk",
                             (double) server.measured().residentBytes() / chunkCount)
-                    .addCount("live_chunk_count", chunkCount);
+                    .addCount("live_chunk_count", chunkCount)
+                    .addValue(
+                            "earlier_edits_per_page",
+                            (double) run.getCounter(RunRecorder.EARLIER_EDITS)
+                                    / run.getCounter(RunRecorder.LOADED_PAGES));
             double editCount = editRate * server.measuredSeconds();
             server.measured().ioCounts().forEach((figureName, count) -> {
                 if (!figureName.contains(".") || count / editCount >= MIN_REPORTED_SOURCE_VALUE) {

@@ -39,6 +39,11 @@ public interface SystemUnderTest extends AutoCloseable {
 
     ResourceUsage readUsage();
 
+    /** Like {@link #readUsage}, but later results do not grow by what a process that is unreachable now has used so far. */
+    default ResourceUsage readBaselineUsage() {
+        return readUsage();
+    }
+
     @Override
     void close();
 }

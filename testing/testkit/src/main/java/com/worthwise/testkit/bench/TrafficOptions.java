@@ -6,6 +6,9 @@ import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.workload.TrafficShape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options that determine the mix of requests. */
@@ -51,10 +54,27 @@ final class TrafficOptions {
     @Option(names = "--max-query-words", paramLabel = "N", description = "Maximum length of a query.")
     private int maxQueryWords = REFERENCE.maxQueryWords();
 
-    @Option(names = "--search-mode", paramLabel = "MODE", description = "vector, keyword or hybrid.")
-    private SearchMode searchMode = REFERENCE.searchMode();
+    @Option(
+            names = "--search-mode",
+            paramLabel = "MODE",
+            showDefaultValue = Visibility.NEVER,
+            description = "vector, keyword or hybrid. Reference: vector. Production: hybrid.")
+    private @Nullable SearchMode searchMode;
 
-    TrafficShape createShape() {
+    @Option(
+            names = "--burst-share",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "X",
+            description = "Share of the searches that arrive in bursts of six for one workspace. Production: 0.1.")
+    private @Nullable Double burstShare;
+
+    @Option(
+            names = "--typing-share",
+            paramLabel = "X",
+            description = "Share of the edits in typing sessions, which save one paragraph every second for 30 s.")
+    private double typingShare;
+
+    TrafficShape createShape(Profile profile) {
         return new TrafficShape(
                 largeWorkspaceShare,
                 workspaceSkew,
@@ -66,6 +86,8 @@ final class TrafficOptions {
                 principalCount,
                 minQueryWords,
                 maxQueryWords,
-                searchMode);
+                Objects.requireNonNullElse(searchMode, profile.searchMode),
+                Objects.requireNonNullElse(burstShare, profile.burstShare),
+                typingShare);
     }
 }

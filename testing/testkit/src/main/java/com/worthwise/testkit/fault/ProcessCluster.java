@@ -26,12 +26,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +50,10 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
     private final NetworkThreads threads =
             new NetworkThreads(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6));
     private final ConcurrentLinkedDeque<Runnable> cleanups = new ConcurrentLinkedDeque<>();
-    private final Set<String> stoppedNodes = new HashSet<>();
+    private final Set<String> stoppedNodes = ConcurrentHashMap.newKeySet();
     private final Violations violations;
     private final int dimensions;
-    private ClusterAccess access = new ClusterAccess(List.of(), "", null, List.of());
+    private ClusterAccess access = new ClusterAccess(List.of(), "", null, List.of(), Map.of());
     private @Nullable LocalCluster localCluster;
     private @Nullable FaultProxy proxy;
     private @Nullable Path scratchDirectory;
@@ -64,6 +66,11 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
 
     /** Starts a temporary cluster, with a proxy between its nodes if {@code networkFaults} is set. */
     public void startCluster(ClusterSpec spec, boolean networkFaults) {
+        startCluster(spec, networkFaults, _ -> {});
+    }
+
+    /** The same, but passes the cluster to {@code configure} before its first start. */
+    public void startCluster(ClusterSpec spec, boolean networkFaults, Consumer<LocalCluster> configure) {
         List<String> javaOptions = new ArrayList<>(spec.javaOptions());
         if (networkFaults) {
             javaOptions.add(ClockJumpAgent.createJavaOption(getScratchDirectory()));
@@ -83,6 +90,7 @@ public final class ProcessCluster implements TestCluster, AutoCloseable {
                 cluster.setAdvertisedAddress(node.name(), address);
             }
         }
+        configure.accept(cluster);
         cluster.startCluster();
         attachCluster(ClusterAccess.fromClusterFile(cluster.readClusterFile()), cluster);
     }

@@ -1,20 +1,22 @@
 package com.worthwise.testkit.workload;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.testkit.check.Vectors;
 import com.worthwise.testkit.workload.SearchResult.Hit;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Measures recall against float32 brute force over the acked writes. It regenerates and embeds each page of a workspace
- * once for all of that workspace's searches, in parallel, and stores no vectors. No edit may be in flight.
+ * Measures recall against float32 brute force, exact BM25 or their fusion, over the acked writes. It regenerates the pages of a
+ * workspace for all of that workspace's searches together, in parallel, and stores no vectors or postings. No edit may be in flight.
  */
 public final class BruteForceSearch {
 
@@ -42,78 +44,95 @@ public final class BruteForceSearch {
     }
 
     private List<Recall> measureWorkspace(int workspace, List<Sample> samples) {
-        List<Ranking> rankings = samples.stream().map(Ranking::new).toList();
-        IntStream.range(0, pages.getSlotCount(workspace)).parallel().forEach(slot -> {
-            PageHistory history = pages.readHistory(workspace, slot);
+        List<String> keywordQueries = samples.stream()
+                .map(Sample::search)
+                .filter(search -> search.getMode() != SearchMode.VECTOR)
+                .map(Search::getQuery)
+                .toList();
+        ExactBm25 bm25 = new ExactBm25(keywordQueries);
+        if (!keywordQueries.isEmpty()) {
+            // The last acked content of an uncertain page is the best estimate of its share of the statistics.
+            streamHistories(workspace)
+                    .map(PageHistory::getLatest)
+                    .filter(PageHistory.Revision::isLive)
+                    .map(PageHistory.Revision::page)
+                    .forEach(page -> listChunkTexts(page)
+                            .forEach(text -> bm25.addChunk(bm25.analyzeChunk(page.getTitle(), text))));
+        }
+        List<Evaluation> evaluations =
+                samples.stream().map(sample -> new Evaluation(sample, bm25)).toList();
+        streamHistories(workspace).forEach(history -> {
             Page page = history.getPageUnchangedSince(Long.MAX_VALUE);
             if (page != null) {
-                List<float[]> vectors = embedChunks(page);
-                rankings.forEach(ranking -> ranking.offerChunks(page, vectors));
+                List<Chunk> chunks = listChunkTexts(page).stream()
+                        .map(text -> analyzeChunk(bm25, page.getTitle(), text))
+                        .toList();
+                evaluations.forEach(evaluation -> evaluation.offerChunks(page, chunks));
             }
         });
-        return rankings.stream().map(Ranking::computeRecall).toList();
+        return evaluations.stream().map(Evaluation::computeRecall).toList();
     }
 
-    private List<float[]> embedChunks(Page page) {
+    private Stream<PageHistory> streamHistories(int workspace) {
+        return IntStream.range(0, pages.getSlotCount(workspace))
+                .parallel()
+                .mapToObj(slot -> pages.readHistory(workspace, slot));
+    }
+
+    private static List<byte[]> listChunkTexts(Page page) {
         byte[] text = page.createText();
         ChunkList chunks = Chunker.splitText(text);
-        List<float[]> vectors = new ArrayList<>();
-        for (int i = 0; i < chunks.getChunkCount(); i++) {
-            vectors.add(FakeEmbedding.embedText(text, chunks.getStartByte(i), chunks.getLengthBytes(i), dimensions));
-        }
-        return vectors;
+        return IntStream.range(0, chunks.getChunkCount())
+                .mapToObj(index -> Arrays.copyOfRange(
+                        text, chunks.getStartByte(index), chunks.getStartByte(index) + chunks.getLengthBytes(index)))
+                .toList();
     }
 
-    /** The best scores of one search. Uncertain pages are left out of both the response and the expected hits. */
-    private final class Ranking {
-        // The order of summation differs between interpreted and compiled code.
-        private static final float ROUNDING_TOLERANCE = 1e-6f;
+    private Chunk analyzeChunk(ExactBm25 bm25, String title, byte[] text) {
+        return new Chunk(FakeEmbedding.embedText(text, 0, text.length, dimensions), bm25.analyzeChunk(title, text));
+    }
 
+    private record Chunk(float[] vector, ExactBm25.ChunkTerms terms) {}
+
+    /** Scores chunks for one sample. Uncertain pages are left out of both the response and the expected hits. */
+    private final class Evaluation {
         private final Search search;
         private final List<Hit> hits;
-        private final int capacity;
-        private final float[] query;
-        private final DoubleHeapPriorityQueue bestScores = new DoubleHeapPriorityQueue();
-        private volatile float threshold = Float.NEGATIVE_INFINITY;
+        private final ExactBm25 bm25;
+        private final float[] queryVector;
+        private final ToDoubleFunction<ExactBm25.ChunkTerms> keywordScorer;
+        private final ExactRanking ranking;
 
-        Ranking(Sample sample) {
+        Evaluation(Sample sample, ExactBm25 bm25) {
+            this.bm25 = bm25;
             search = sample.search();
-            hits = sample.result().hits().stream().filter(this::isCertain).toList();
-            capacity = search.getTopK() - (sample.result().hits().size() - hits.size());
-            query = FakeEmbedding.embedText(search.getQuery(), dimensions);
+            hits = sample.result().hits();
+            queryVector = FakeEmbedding.embedText(search.getQuery(), dimensions);
+            keywordScorer = bm25.createScorer(search.getQuery());
+            ranking = new ExactRanking(search.getMode(), search.getQuery(), search.getTopK());
         }
 
-        void offerChunks(Page page, List<float[]> vectors) {
-            if (capacity > 0 && search.admitsPage(page)) {
-                for (float[] vector : vectors) {
-                    float score = Vectors.computeDotProduct(query, vector);
-                    if (score > threshold) {
-                        addScore(score);
-                    }
-                }
+        void offerChunks(Page page, List<Chunk> chunks) {
+            if (search.admitsPage(page)) {
+                chunks.forEach(chunk -> ranking.offerChunk(scoreChunk(chunk)));
             }
         }
 
-        synchronized Recall computeRecall() {
-            long foundCount = hits.stream()
-                    .map(hit -> FakeEmbedding.embedText(hit.text(), 0, hit.text().length, dimensions))
-                    .filter(vector -> Vectors.computeDotProduct(query, vector) >= threshold - ROUNDING_TOLERANCE)
-                    .count();
-            return new Recall((int) Math.min(foundCount, bestScores.size()), bestScores.size());
+        Recall computeRecall() {
+            List<ExactRanking.Scores> certainHits = hits.stream()
+                    .filter(this::isCertain)
+                    .map(hit -> scoreChunk(analyzeChunk(bm25, hit.title(), hit.text())))
+                    .toList();
+            return ranking.computeRecall(certainHits, search.getTopK() - (hits.size() - certainHits.size()));
         }
 
-        private synchronized void addScore(float score) {
-            bestScores.enqueue(score);
-            if (bestScores.size() > capacity) {
-                bestScores.dequeueDouble();
-            }
-            if (bestScores.size() == capacity) {
-                threshold = (float) bestScores.firstDouble();
-            }
+        private ExactRanking.Scores scoreChunk(Chunk chunk) {
+            return new ExactRanking.Scores(
+                    Vectors.computeDotProduct(queryVector, chunk.vector), keywordScorer.applyAsDouble(chunk.terms));
         }
 
         private boolean isCertain(Hit hit) {
-            PageId id = PageId.parseDocumentId(search.workspace, hit.documentId());
+            PageId id = search.parseDocumentId(hit.documentId());
             return id == null || !pages.readHistory(search.workspace, id.slot()).isUncertain();
         }
     }

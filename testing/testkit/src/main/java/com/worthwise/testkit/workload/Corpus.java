@@ -20,6 +20,7 @@ public final class Corpus {
         this.shape = shape;
         this.chunksPerPage = measureChunksPerPage(shape);
         long totalPageCount = Math.max(1, Math.round(shape.chunkCount() / chunksPerPage));
+        CorpusShape.requireRange("pageCount", (double) totalPageCount, 1, 2e9);
         IntArrayList indexes = IntArrayList.of(0);
         if (hasLargeWorkspace()) {
             indexes.add((int) Math.max(1, Math.round(totalPageCount * shape.largeWorkspaceShare())));
@@ -35,7 +36,7 @@ public final class Corpus {
     }
 
     static String formatWorkspaceId(CorpusShape shape, int workspace) {
-        return shape.workspacePrefix() + "-" + workspace;
+        return shape.idStyle().formatWorkspaceId(shape.workspacePrefix() + "-" + workspace);
     }
 
     public CorpusShape getShape() {

@@ -22,7 +22,9 @@ public record CorpusShape(
         double restrictedShare,
         int readerCount,
         int userCount,
-        FilterShape filterShape) {
+        FilterShape filterShape,
+        TextStyle textStyle,
+        IdStyle idStyle) {
     public static final int MAX_PAGE_BYTES = 4 << 20;
     public static final int REFERENCE_PARAGRAPH_BYTES = 600;
     public static final double REFERENCE_LARGE_WORKSPACE_SHARE = 0.15;
@@ -32,7 +34,7 @@ public record CorpusShape(
             throw new IllegalArgumentException(
                     "workspacePrefix=" + workspacePrefix + " must be 1 to 64 letters, digits, hyphens or underscores");
         }
-        requireRange("chunkCount", (double) chunkCount, 1, 2e9);
+        requireRange("chunkCount", (double) chunkCount, 1, 1e10);
         requireRange("workspaceMeanChunks", workspaceMeanChunks, 1, 1e9);
         requireRange("workspaceSigma", workspaceSigma, 0, 4);
         requireRange("largeWorkspaceShare", largeWorkspaceShare, 0, 1);
@@ -64,13 +66,48 @@ public record CorpusShape(
                 0.3,
                 3,
                 50,
-                FilterShape.REFERENCE);
+                FilterShape.REFERENCE,
+                TextStyle.REFERENCE,
+                IdStyle.REFERENCE);
     }
 
     /** Returns the reference shape with all chunks in one workspace, and no readers but those of {@code filterShape}. */
     public static CorpusShape createSingleWorkspace(long chunkCount, FilterShape filterShape) {
         return new CorpusShape(
-                1, "large", chunkCount, 83, 2, 1, 4000, 1, REFERENCE_PARAGRAPH_BYTES, 0, 3, 50, filterShape);
+                1,
+                "large",
+                chunkCount,
+                83,
+                2,
+                1,
+                4000,
+                1,
+                REFERENCE_PARAGRAPH_BYTES,
+                0,
+                3,
+                50,
+                filterShape,
+                TextStyle.REFERENCE,
+                IdStyle.REFERENCE);
+    }
+
+    public CorpusShape withStyles(TextStyle textStyle, IdStyle idStyle) {
+        return new CorpusShape(
+                seed,
+                workspacePrefix,
+                chunkCount,
+                workspaceMeanChunks,
+                workspaceSigma,
+                largeWorkspaceShare,
+                pageMedianBytes,
+                pageSigma,
+                paragraphMeanBytes,
+                restrictedShare,
+                readerCount,
+                userCount,
+                filterShape,
+                textStyle,
+                idStyle);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code value} is from {@code min} to {@code max}. */

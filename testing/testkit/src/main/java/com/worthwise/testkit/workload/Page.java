@@ -77,12 +77,23 @@ public final class Page {
         return Corpus.formatWorkspaceId(shape, id.workspace());
     }
 
+    public String getDocumentId() {
+        return shape.idStyle().formatDocumentId(id);
+    }
+
     public String getTitle() {
         return "Notes " + Long.toString(seed >>> 24, Character.MAX_RADIX) + " draft " + headerRevision;
     }
 
     /** Returns null for a page that every member of the workspace can read. That never changes for one page. */
     public @Nullable List<String> listReaders() {
+        List<String> names = listReaderNames();
+        return names == null ? null : shape.idStyle().formatPrincipals(id.workspace(), names);
+    }
+
+    /** Returns the readers as a {@link PageFilter} names them, whatever the {@link IdStyle}. */
+    @Nullable
+    List<String> listReaderNames() {
         if (shape.filterShape() != FilterShape.REFERENCE) {
             return shape.filterShape().listReaders(seed, headerRevision);
         }
@@ -103,7 +114,7 @@ public final class Page {
     /** Returns up to {@code wordCount} consecutive words of a random paragraph. */
     public String createQuery(int wordCount, RandomGenerator random) {
         return TextGenerator.selectWords(
-                new String(createRandomParagraph(random), StandardCharsets.UTF_8), wordCount, random);
+                new String(createRandomParagraph(random), StandardCharsets.UTF_8).strip(), wordCount, random);
     }
 
     /** Returns the text in UTF-8. */
@@ -160,9 +171,12 @@ public final class Page {
                 && Arrays.equals(createText(first, end), offset, offset + text.length, text, 0, text.length);
     }
 
-    Page changeWords(RandomGenerator random) {
+    int getParagraphCount() {
+        return paragraphs.length;
+    }
+
+    Page changeWords(int index) {
         int[] changed = paragraphs.clone();
-        int index = random.nextInt(changed.length);
         changed[index] += (changed[index] & MAX_REVISION) == MAX_REVISION ? 1 - MAX_REVISION : 1;
         return new Page(shape, id, changed, headerRevision);
     }
@@ -195,7 +209,13 @@ public final class Page {
         for (int i = firstParagraph; i < endParagraph; i++) {
             int paragraphSize = getParagraphSize(i);
             TextGenerator.writeParagraph(
-                    seed, paragraphs[i] >>> 16, paragraphs[i] & MAX_REVISION, paragraphSize, text, offset);
+                    shape.textStyle(),
+                    seed,
+                    paragraphs[i] >>> 16,
+                    paragraphs[i] & MAX_REVISION,
+                    paragraphSize,
+                    text,
+                    offset);
             offset += paragraphSize;
             text[offset++] = '\n';
             text[offset++] = '\n';

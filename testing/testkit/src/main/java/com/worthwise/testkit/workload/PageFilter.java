@@ -19,7 +19,7 @@ public record PageFilter(Set<String> principals, @Nullable Range attributeRange)
     }
 
     boolean admitsPage(Page page) {
-        return admitsAccess(Objects.requireNonNullElse(page.listReaders(), EVERYONE), page.getAttributeValue());
+        return admitsAccess(Objects.requireNonNullElse(page.listReaderNames(), EVERYONE), page.getAttributeValue());
     }
 
     public boolean admitsAccess(List<String> readers, @Nullable Long value) {

@@ -31,7 +31,7 @@ final class ResponseChecker {
         for (Hit hit : hits) {
             // No generated page repeats a chunk, so the offset identifies it.
             rules.checkHit(hit.documentId(), hit.version(), hit.startByte(), hit.score());
-            PageId id = PageId.parseDocumentId(search.workspace, hit.documentId());
+            PageId id = search.parseDocumentId(hit.documentId());
             Promise violation = id == null || id.slot() < 0 || hit.version() < 1
                     ? Promise.CONTENT_MATCHES_VERSION
                     : pages.readHistory(search.workspace, id.slot()).checkHit(search, id, hit, nowNanos);
@@ -62,7 +62,7 @@ final class ResponseChecker {
             if (page == null || !search.admitsPage(page)) {
                 continue;
             }
-            String documentId = page.getId().getDocumentId();
+            String documentId = page.getDocumentId();
             int hitCount = rules.getChunkIds(documentId).size();
             if (hitCount != page.getChunkCount()) {
                 reportViolation(

@@ -10,6 +10,7 @@ public final class Search {
     final long startNanos;
     final long ackedWorkspaceVersion;
     private final String workspaceId;
+    private final IdStyle idStyle;
     private final String query;
     private final SearchMode mode;
     private final int topK;
@@ -30,6 +31,7 @@ public final class Search {
             boolean exact) {
         this.workspace = workspace;
         this.workspaceId = pages.getCorpus().getWorkspaceId(workspace);
+        this.idStyle = pages.getCorpus().getShape().idStyle();
         this.query = query;
         this.mode = mode;
         this.topK = topK;
@@ -68,6 +70,11 @@ public final class Search {
         return filter == null ? null : filter.attributeRange();
     }
 
+    @Nullable
+    PageId parseDocumentId(String documentId) {
+        return idStyle.parseDocumentId(workspace, documentId);
+    }
+
     boolean admitsPage(Page page) {
         return filter == null ? page.isReadableBy(users) : filter.admitsPage(page);
     }
@@ -75,13 +82,13 @@ public final class Search {
     /** Returns null for the default, which is {@code *} alone. */
     public @Nullable List<String> listPrincipals() {
         if (filter != null) {
-            return List.copyOf(filter.principals());
+            return idStyle.formatPrincipals(workspace, List.copyOf(filter.principals()));
         }
         if (users == null) {
             return null;
         }
         List<String> principals = users.listPrincipals();
         principals.addFirst("*");
-        return principals;
+        return idStyle.formatPrincipals(workspace, principals);
     }
 }

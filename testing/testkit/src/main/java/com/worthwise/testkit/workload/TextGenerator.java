@@ -2,16 +2,12 @@ package com.worthwise.testkit.workload;
 
 import static com.worthwise.embedder.fake.FakeEmbedding.mixBits;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
 /**
- * Generates ASCII paragraphs whose fake embeddings cluster like those of a real model. Pure and thread-safe.
+ * Generates paragraphs whose fake embeddings cluster like those of a real model. Pure and thread-safe.
  *
  * <p>There are 4 domains of 80 topics. 35% of the words are short stop words. Of the rest, 20% come from the page's
  * domain, 55% from three of its topics (two for each page, one for each paragraph), 15% are specific to the page, and
@@ -19,12 +15,11 @@ import java.util.stream.LongStream;
  */
 public final class TextGenerator {
     /** The number of bytes after a paragraph that {@link #writeParagraph} may overwrite. */
-    static final int PADDING_BYTES = 16;
+    static final int PADDING_BYTES = WordWriter.MAX_WORD_BYTES + Long.BYTES;
 
     static final int MIN_PARAGRAPH_BYTES = 32;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
+    private static final long GOLDEN_GAMMA = WordWriter.GOLDEN_GAMMA;
     private static final int DOMAIN_COUNT = 4;
     private static final int TOPICS_PER_DOMAIN = 80;
     private static final int WORDS_PER_SOURCE = 25;
@@ -47,14 +42,6 @@ public final class TextGenerator {
             .mapToDouble(rank -> 1.0 / rank)
             .toArray());
 
-    // Up to 7 characters in the low bytes, and their count in the highest byte. A word is two fragments.
-    private static final long[] STOP_WORDS = Arrays.stream(
-                    "the of and to a in is for it on as be at by or we an are not if but all can you has"
-                            .split(" ", -1))
-            .mapToLong(TextGenerator::packFragment)
-            .toArray();
-    private static final long[] FRAGMENTS = createFragments();
-
     private TextGenerator() {}
 
     /** Returns the number of a page's first topic. Consecutive numbers mostly share a domain. */
@@ -67,7 +54,7 @@ public final class TextGenerator {
     public static byte[] createParagraph(long pageSeed, int paragraphId, int sizeBytes) {
         int size = Math.max(MIN_PARAGRAPH_BYTES, sizeBytes);
         byte[] text = new byte[size + PADDING_BYTES];
-        writeParagraph(pageSeed, paragraphId, 0, size, text, 0);
+        writeParagraph(TextStyle.REFERENCE, pageSeed, paragraphId, 0, size, text, 0);
         return Arrays.copyOf(text, size);
     }
 
@@ -82,7 +69,8 @@ public final class TextGenerator {
      * Writes exactly {@code sizeBytes} at {@code offset}, cutting the last word short. A {@code revision} above 0
      * replaces three adjacent words, the first with a word that is specific to the revision.
      */
-    static void writeParagraph(long pageSeed, int paragraphId, int revision, int sizeBytes, byte[] output, int offset) {
+    static void writeParagraph(
+            TextStyle style, long pageSeed, int paragraphId, int revision, int sizeBytes, byte[] output, int offset) {
         long pageHash = mixBits(pageSeed + GOLDEN_GAMMA);
         long paragraphSeed = mixBits(pageHash + (paragraphId + 1) * GOLDEN_GAMMA);
         long revisionSeed = mixBits(paragraphSeed ^ revision);
@@ -94,7 +82,23 @@ public final class TextGenerator {
         sourceSeeds[PARAGRAPH_TOPIC] = selectTopic(domain, paragraphSeed >>> 8);
         sourceSeeds[PAGE] = mixBits(pageHash);
         int end = offset + sizeBytes;
-        int changeStart = revision == 0 ? end : offset + Math.floorMod(revisionSeed, sizeBytes - MIN_CHANGE_BYTES);
+        if (style == TextStyle.NARROW) {
+            int rank = RANKS[(int) (paragraphSeed >>> 40) & TABLE_MASK];
+            // The last word keeps the chunks of a page distinct, and lies beyond the bytes that decide a chunk
+            // boundary.
+            writePaddedWords(
+                    output,
+                    offset,
+                    end,
+                    sourceSeeds[FIRST_PAGE_TOPIC] + rank,
+                    sourceSeeds[PARAGRAPH_TOPIC] + rank,
+                    revisionSeed);
+            return;
+        }
+        // The word before the change must not reach the end of the paragraph.
+        int marginBytes = MIN_CHANGE_BYTES + (style == TextStyle.PROSE ? WordWriter.MAX_WORD_BYTES : 0);
+        int changeStart =
+                revision == 0 ? end : offset + Math.floorMod(revisionSeed, Math.max(1, sizeBytes - marginBytes));
         int changedCount = 0;
         for (int i = 0, position = offset; position < end; i++) {
             boolean isChanged = position >= changeStart && changedCount++ < CHANGED_WORD_COUNT;
@@ -102,58 +106,39 @@ public final class TextGenerator {
             int source = SOURCES[(int) bits & TABLE_MASK];
             int rank = RANKS[(int) (bits >>> 12) & TABLE_MASK];
             if (isChanged && changedCount == 1) {
-                position = writeWord(revisionSeed, output, position);
+                position = WordWriter.writeWord(style, revisionSeed, output, position);
             } else if (source == STOP_WORD) {
-                position = writeFragment(STOP_WORDS[rank], output, position);
+                position = WordWriter.writeStopWord(rank, output, position);
             } else if (source == VOCABULARY) {
-                position = writeWord((long) Math.exp((bits >>> 32) * 0x1p-32 * LOG_VOCABULARY_SIZE), output, position);
+                position = WordWriter.writeWord(
+                        style, (long) Math.exp((bits >>> 32) * 0x1p-32 * LOG_VOCABULARY_SIZE), output, position);
             } else {
-                position = writeWord(sourceSeeds[source] + rank, output, position);
+                position = WordWriter.writeWord(style, sourceSeeds[source] + rank, output, position);
             }
             // One word in 16 ends a sentence.
             output[position] = '.';
             position += ((bits >>> 24) & 15) == 0 ? 1 : 0;
             output[position++] = ' ';
         }
-        output[end - 1] = '.';
+        // The last character can have several bytes, none of which may remain.
+        int lastCharacterStart = end - 1;
+        while ((output[lastCharacterStart] & 0xC0) == 0x80) {
+            lastCharacterStart--;
+        }
+        Arrays.fill(output, lastCharacterStart, end, (byte) '.');
+    }
+
+    private static void writePaddedWords(byte[] output, int offset, int end, long... wordIds) {
+        int position = offset;
+        for (long wordId : wordIds) {
+            position = WordWriter.writeWord(TextStyle.NARROW, wordId, output, position);
+            output[position++] = ' ';
+        }
+        Arrays.fill(output, position, end, (byte) ' ');
     }
 
     private static long selectTopic(int domain, long bits) {
         return mixBits(1L + (long) domain * TOPICS_PER_DOMAIN + bits % TOPICS_PER_DOMAIN);
-    }
-
-    private static int writeWord(long wordId, byte[] output, int offset) {
-        long bits = mixBits(wordId + GOLDEN_GAMMA);
-        int middle = writeFragment(FRAGMENTS[(int) bits & TABLE_MASK], output, offset);
-        return writeFragment(FRAGMENTS[(int) (bits >>> 12) & TABLE_MASK], output, middle);
-    }
-
-    private static int writeFragment(long fragment, byte[] output, int offset) {
-        LONGS.set(output, offset, fragment);
-        return offset + (int) (fragment >>> 56);
-    }
-
-    private static long packFragment(String text) {
-        long fragment = (long) text.length() << 56;
-        for (int i = 0; i < text.length(); i++) {
-            fragment |= (long) text.charAt(i) << (8 * i);
-        }
-        return fragment;
-    }
-
-    private static long[] createFragments() {
-        SplittableRandom random = new SplittableRandom(0);
-        return LongStream.generate(() -> {
-                    StringBuilder text = new StringBuilder();
-                    for (int i = random.nextInt(3, 5); i > 0; i--) {
-                        String letters = text.length() % 2 == 0 ? "bcdfghjklmnprstvwz" : "aeiouy";
-                        text.append(letters.charAt(random.nextInt(letters.length())));
-                    }
-                    return packFragment(text.toString());
-                })
-                .distinct()
-                .limit(TABLE_SIZE)
-                .toArray();
     }
 
     /** Returns a table in which the share of entries with value {@code i} is proportional to {@code weights[i]}. */

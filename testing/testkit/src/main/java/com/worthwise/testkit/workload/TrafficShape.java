@@ -14,6 +14,8 @@ import java.util.List;
  * @param editWeights the relative frequency of each {@link EditKind}, in its order
  * @param topKs the values of {@code top_k}, with the relative frequencies {@code topKWeights}
  * @param principalShare the share of searches that name {@code principalCount} users besides {@code *}
+ * @param burstShare the share of searches that arrive in bursts of {@link #BURST_SIZE} for one workspace
+ * @param typingShare the share of edits that are the saves of a {@link TypingSession}
  */
 public record TrafficShape(
         double largeWorkspaceShare,
@@ -26,7 +28,10 @@ public record TrafficShape(
         int principalCount,
         int minQueryWords,
         int maxQueryWords,
-        SearchMode searchMode) {
+        SearchMode searchMode,
+        double burstShare,
+        double typingShare) {
+    public static final int BURST_SIZE = 6;
     public static final TrafficShape REFERENCE = new TrafficShape(
             0.08,
             0.5,
@@ -38,7 +43,9 @@ public record TrafficShape(
             5,
             4,
             30,
-            SearchMode.VECTOR);
+            SearchMode.VECTOR,
+            0,
+            0);
 
     public TrafficShape {
         requireRange("largeWorkspaceShare", largeWorkspaceShare, 0, 1);
@@ -51,6 +58,25 @@ public record TrafficShape(
         requireRange("principalCount", principalCount, 1, 9999);
         requireRange("minQueryWords", minQueryWords, 1, 500);
         requireRange("maxQueryWords", maxQueryWords, minQueryWords, 500);
+        requireRange("burstShare", burstShare, 0, 1);
+        requireRange("typingShare", typingShare, 0, 1);
+    }
+
+    public TrafficShape withRequests(SearchMode searchMode, double burstShare, double typingShare) {
+        return new TrafficShape(
+                largeWorkspaceShare,
+                workspaceSkew,
+                pageSkew,
+                editWeights,
+                topKs,
+                topKWeights,
+                principalShare,
+                principalCount,
+                minQueryWords,
+                maxQueryWords,
+                searchMode,
+                burstShare,
+                typingShare);
     }
 
     private static void requireWeights(String name, List<Double> weights, int expectedCount) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,10 @@ public final class Workload {
         return workspaces.getTrafficShare();
     }
 
+    public TrafficShape getTrafficShape() {
+        return traffic;
+    }
+
     /** Returns how many edits went to another page because the one drawn first was reserved or deleted. */
     public long getRedrawnEditCount() {
         return redrawnEditCount.sum();
@@ -92,6 +97,12 @@ public final class Workload {
         return edit;
     }
 
+    /** Returns null if no live page is free. */
+    public @Nullable TypingSession startTypingSession(RandomGenerator random) {
+        PageHistory history = reserveLivePage(random);
+        return history == null ? null : new TypingSession(history, random);
+    }
+
     public void completeEdit(Edit edit, WriteOutcome outcome) {
         PageId id = edit.page().getId();
         long nowNanos = pages.getClock().getMonotonicNanos();
@@ -105,8 +116,8 @@ public final class Workload {
         if (violation != null) {
             violationListener.accept(new Violation(
                     violation,
-                    "workspaceId=" + edit.page().getWorkspaceId() + " documentId=" + id.getDocumentId() + " edit="
-                            + edit.kind() + " outcome=" + outcome));
+                    "workspaceId=" + edit.page().getWorkspaceId() + " documentId="
+                            + edit.page().getDocumentId() + " edit=" + edit.kind() + " outcome=" + outcome));
         }
     }
 
@@ -116,10 +127,18 @@ public final class Workload {
     }
 
     public Search createSearch(RandomGenerator random) {
-        return createSearch(workspaces.drawWorkspace(random), traffic.searchMode(), random);
+        return createSearch(workspaces.drawWorkspace(random), random);
     }
 
-    /** Returns {@code count} vector searches in workspaces of {@code sizeClass}, or none if this worker has no traffic there. */
+    /** Returns the searches that an assistant sends at once for one question. */
+    public List<Search> createBurst(RandomGenerator random) {
+        int workspace = workspaces.drawWorkspace(random);
+        return Stream.generate(() -> createSearch(workspace, random))
+                .limit(TrafficShape.BURST_SIZE)
+                .toList();
+    }
+
+    /** Returns {@code count} searches in workspaces of {@code sizeClass}, or none if this worker has no traffic there. */
     public List<Search> createSearches(SizeClass sizeClass, int count, RandomGenerator random) {
         Corpus corpus = pages.getCorpus();
         WorkspaceSampler sampler = new WorkspaceSampler(
@@ -128,7 +147,7 @@ public final class Workload {
                 workspace -> worker.ownsWorkspace(workspace) && corpus.getSizeClass(workspace) == sizeClass);
         List<Search> searches = new ArrayList<>();
         while (searches.size() < count && sampler.getTrafficShare() > 0) {
-            searches.add(createSearch(sampler.drawWorkspace(random), SearchMode.VECTOR, random));
+            searches.add(createSearch(sampler.drawWorkspace(random), random));
         }
         return searches;
     }
@@ -165,7 +184,7 @@ public final class Workload {
         checker.checkResponse(search, result);
     }
 
-    private Search createSearch(int workspace, SearchMode mode, RandomGenerator random) {
+    private Search createSearch(int workspace, RandomGenerator random) {
         Page page = pages.readHistory(workspace, drawSlot(workspace, random))
                 .getLatest()
                 .page();
@@ -176,7 +195,14 @@ public final class Workload {
                 ? new UserRange(random.nextInt(shape.userCount()), traffic.principalCount(), shape.userCount())
                 : null;
         return new Search(
-                pages, workspace, query, mode, traffic.topKs().get(topKs.drawIndex(random)), users, filter, false);
+                pages,
+                workspace,
+                query,
+                traffic.searchMode(),
+                traffic.topKs().get(topKs.drawIndex(random)),
+                users,
+                filter,
+                false);
     }
 
     private int drawSlot(int workspace, RandomGenerator random) {
@@ -212,7 +238,7 @@ public final class Workload {
             return createPut(kind, page.insertParagraph(random), page);
         }
         return kind.changesOneParagraph()
-                ? createPut(EditKind.CHANGE_WORDS, page.changeWords(random), page)
+                ? createPut(EditKind.CHANGE_WORDS, page.changeWords(random.nextInt(page.getParagraphCount())), page)
                 : createPut(EditKind.SAVE_UNCHANGED, page, page);
     }
 
@@ -221,7 +247,7 @@ public final class Workload {
         return createPut(EditKind.CREATE, page, null);
     }
 
-    private static Edit createPut(EditKind kind, Page page, @Nullable Page previous) {
+    static Edit createPut(EditKind kind, Page page, @Nullable Page previous) {
         byte[] text = page.createText();
         page.cacheChunkCount(text);
         return new Edit(kind, page, text, previous);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.client.Json;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.bench.InMemorySystem.Defect;
 import com.worthwise.testkit.workload.CorpusShape;
+import com.worthwise.testkit.workload.IdStyle;
+import com.worthwise.testkit.workload.TextStyle;
 import com.worthwise.testkit.workload.TrafficShape;
 import com.worthwise.testkit.workload.Worker;
 import java.io.IOException;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BenchmarkTest {
     private static final BenchmarkSetup SETUP = new BenchmarkSetup(
-            CorpusShape.createReference(1, "test", 5000), TrafficShape.REFERENCE, InMemorySystem.DIMENSIONS);
+            CorpusShape.createReference(1, "test", 5000), TrafficShape.REFERENCE, InMemorySystem.DIMENSIONS, 0);
     private static final RunPlan PLAN = new RunPlan(300, 100, 100, 1000, 10);
 
     @Test
@@ -42,6 +45,41 @@ class BenchmarkTest {
         assertThatThrownBy(() -> benchmark.loadCorpus(Worker.SINGLE, 2)).hasMessageContaining("already holds");
         LoadedCorpus.invalidateFile(file);
         assertThatThrownBy(() -> LoadedCorpus.readFrom(file)).hasMessageContaining("did not finish");
+    }
+
+    @Test
+    void agesOnceAndChecksUuidsBurstsAndTypingSessions(@TempDir Path directory) throws Exception {
+        InMemorySystem system = new InMemorySystem(Defect.NONE);
+        BenchmarkSetup setup = new BenchmarkSetup(
+                SETUP.corpus().withStyles(TextStyle.PROSE, IdStyle.UUID),
+                SETUP.traffic().withRequests(SearchMode.VECTOR, 1, 0.5),
+                SETUP.dimensions(),
+                3);
+        Benchmark benchmark = new Benchmark(system, setup, _ -> {});
+        Path file = directory.resolve("state");
+        benchmark.ageCorpus(benchmark.loadCorpus(Worker.SINGLE, 2), () -> {}).writeTo(file);
+        LoadedCorpus aged = LoadedCorpus.readFrom(file);
+        assertThat(system.getWriteCount())
+                .isBetween(4 * aged.load().pageCount(), 4 * aged.load().pageCount() + 1);
+        assertThat(benchmark.ageCorpus(aged, () -> {})).isSameAs(aged);
+
+        RunReport run =
+                RunReport.fromMeasurements(benchmark.measureRun(aged, new RunPlan(300, 100, 0, 2500, 10), null), true);
+
+        assertThat(run.violationExamples()).isEmpty();
+        assertThat(run.figures()).containsEntry("live_chunk_count", system.countChunks());
+        assertThat(run.latencies().get(RunRecorder.ALL_SEARCHES).count() % TrafficShape.BURST_SIZE)
+                .isZero();
+        assertThat(findRule(run, "recall_up_to_2000").value()).isEqualTo(1);
+    }
+
+    @Test
+    void clusterWithoutTheConditionsOfTheProfileFails() {
+        ResourceUsage usage = new InMemorySystem(Defect.NONE).readUsage();
+
+        assertThat(new Deployment(3, true, 20, true).evaluateRules(new RunMeasurements.ServerUsage(usage, 1, usage)))
+                .hasSize(4)
+                .noneMatch(Rule::passed);
     }
 
     @Test

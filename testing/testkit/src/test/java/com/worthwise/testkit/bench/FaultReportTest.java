@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.testkit.bench.RunMeasurements.ServerUsage;
 import com.worthwise.testkit.fault.FaultKind;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,8 +36,8 @@ final class FaultReportTest {
 
     @Test
     void reportsTheRequestsOfTheFaultedGatewaySeparately() {
-        ExternalFaults faults = new ExternalFaults("http://a", Map.of("pause", 1000L, "destroy", 20_000L));
-        recorder = new RunRecorder(new RunPlan(10_000, 10_000, 0, 30_000, 1, faults));
+        ExternalFaults faults = new ExternalFaults(List.of("http://a"), Map.of("pause", 1000L, "destroy", 20_000L));
+        recorder = new RunRecorder(new RunPlan(10_000, 10_000, 0, 30_000, 1, faults, Deployment.PLAIN));
         for (int window = 100; window < 206; window++) {
             recorder.addToWindow(Series.DEGRADED_SEARCHES, window, window < 190 ? 109 : 110);
             recorder.addToWindow(Series.OWN_GATEWAY_SEARCHES, window, 100);
@@ -74,7 +75,7 @@ final class FaultReportTest {
                 .isThrownBy(() -> NodeFault.parseFaults(List.of("kill:all"), nodeRoles))
                 .withMessageContaining("--faults=kill:all");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> PeriodicFaults.requireDuration(plan, 3))
+                .isThrownBy(() -> PeriodicFaults.requireDuration(plan, 3, Duration.ofSeconds(8)))
                 .withMessageContaining("at least 36s");
     }
 

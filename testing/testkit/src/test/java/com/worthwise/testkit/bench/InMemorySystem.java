@@ -63,7 +63,7 @@ final class InMemorySystem implements SystemUnderTest {
 
     @Override
     public synchronized boolean containsPage(Page page) {
-        return getDocuments(page.getWorkspaceId()).containsKey(page.getId().getDocumentId());
+        return getDocuments(page.getWorkspaceId()).containsKey(page.getDocumentId());
     }
 
     @Override
@@ -115,6 +115,10 @@ final class InMemorySystem implements SystemUnderTest {
     @Override
     public void close() {}
 
+    synchronized long getWriteCount() {
+        return version;
+    }
+
     synchronized long countChunks() {
         return workspaces.values().stream()
                 .flatMap(documents -> documents.values().stream())
@@ -124,7 +128,7 @@ final class InMemorySystem implements SystemUnderTest {
 
     private WriteOutcome applyEdit(Edit edit, Defect activeDefect) {
         Map<String, Document> documents = getDocuments(edit.page().getWorkspaceId());
-        String id = edit.page().getId().getDocumentId();
+        String id = edit.page().getDocumentId();
         Document old = documents.get(id);
         if (edit.kind() == EditKind.PATCH && old == null) {
             return new WriteOutcome.NotFound();

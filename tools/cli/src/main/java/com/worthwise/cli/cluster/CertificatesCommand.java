@@ -1,6 +1,7 @@
 package com.worthwise.cli.cluster;
 
 import com.worthwise.cli.terminal.PrintingCommand;
+import com.worthwise.launcher.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -65,12 +65,19 @@ public final class ClusterCommand {
                 description = "Nodes by role, such as all=3. Default: " + ClusterSpec.DEFAULT_NODES + ".")
         private @Nullable String nodes;
 
+        @Option(
+                names = "--zones",
+                paramLabel = "N",
+                description = "Assign the nodes to N failure domains in turn. Default: one for each node.")
+        private int zoneCount;
+
         @Mixin
         private SettingOptions settingOptions = new SettingOptions();
 
         @Override
         String changeCluster() throws IOException {
             ClusterSpec spec = ClusterSpec.parseNodes(Objects.requireNonNullElse(nodes, ClusterSpec.DEFAULT_NODES))
+                    .withZoneCount(zoneCount)
                     .withSettings(settingOptions.loadSettings());
             LocalCluster cluster = LocalCluster.containsCluster(directory)
                     ? reopenCluster(spec)
@@ -91,7 +98,7 @@ public final class ClusterCommand {
 
         private LocalCluster reopenCluster(ClusterSpec spec) {
             LocalCluster cluster = LocalCluster.openCluster(directory);
-            if (nodes != null || basePort != null) {
+            if (nodes != null || basePort != null || zoneCount != 0) {
                 printWarning(
                         "The cluster exists, so it keeps its nodes and ports. To grow it, use: worthwise cluster add-node");
             }

@@ -1,6 +1,5 @@
-package com.worthwise.cli.cluster;
+package com.worthwise.launcher;
 
-import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.disk.DurableFiles;
 import java.io.IOException;
@@ -42,7 +41,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** A private certificate authority with P-256 keys, kept in a directory as {@code ca.pem} and {@code ca-key.pem}. */
-final class CertificateAuthority {
+public final class CertificateAuthority {
     private static final String CERTIFICATE_FILE_NAME = "ca.pem";
     private static final String KEY_FILE_NAME = "ca-key.pem";
     private static final Duration VALIDITY = Duration.ofDays(3650);
@@ -59,7 +58,7 @@ final class CertificateAuthority {
     }
 
     /** Never replaces an existing authority, on which running nodes depend. */
-    static CertificateAuthority loadOrCreate(Path directory) throws IOException {
+    public static CertificateAuthority loadOrCreate(Path directory) throws IOException {
         if (!Files.exists(directory.resolve(CERTIFICATE_FILE_NAME))
                 && !Files.exists(directory.resolve(KEY_FILE_NAME))) {
             Files.createDirectories(directory);
@@ -75,15 +74,15 @@ final class CertificateAuthority {
         return new CertificateAuthority(directory);
     }
 
-    static void validateHost(String host) {
+    public static void validateHost(String host) {
         if (!IPAddress.isValid(host) && !host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,199}")) {
-            throw new CommandException(
+            throw new LaunchException(
                     "invalid host \"" + host + "\": expected a DNS name or an IP address, without a port");
         }
     }
 
     /** Writes or renews the certificate and key named after the first host, and returns the settings that use them. */
-    Map<String, String> issueCertificate(List<String> hosts, Duration validity) throws IOException {
+    public Map<String, String> issueCertificate(List<String> hosts, Duration validity) throws IOException {
         KeyPair keys = generateKeys();
         GeneralName[] names = hosts.stream()
                 .map(host ->
@@ -150,7 +149,7 @@ final class CertificateAuthority {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
             Object value = parser.readObject();
             if (!type.isInstance(value)) {
-                throw new CommandException(
+                throw new LaunchException(
                         file + " was not written by this command: expected a PEM " + type.getSimpleName());
             }
             return type.cast(value);
