@@ -11,3 +11,5 @@ while the key is distributed; no heap dump was taken. Each change also put all k
 **Fix.** A revocation reads one key. A heartbeat response has only the changed keys, and revoked ones as tombstones. A listing is charged 16 MiB of the request memory.
 
 **Test.** `ApiKeySimulationTest.keysAreListedAfterARotation*` bounds the bytes by a link of 4 MB/s. Without the fix, a revocation gets 504.
+
+**On real processes.** No node exited in eight runs at 1,700 MiB and one at 512 MiB. Each also sent 100 concurrent listings, of which 48 to 92 got 429 and the others 200.
