@@ -15,4 +15,8 @@ A repeat of the first reopening, with `If-Match: "39"`, then got 200. The worksp
 | Skip any distance | A backup chooses the number, and could exhaust the partition's versions |
 | Store their range | It changes the row, and a second restore makes the range as large as it likes |
 
-**Test.** `WriteSimulationTest.lateReopeningKeeps*`. On real processes the repeat now gets 410. `reopeningThatIsOverAThousand*` shows what remains, and is expected to fail.
+**Test.** `WriteSimulationTest.lateReopeningKeeps*`. On real processes the repeat now gets 410. `reopeningThatIsOverAThousand*` showed what remained.
+
+**Second fix.** The row stores the ranges of `deleted_version`s that the partition has not reached, and a deletion skips them. Each number in a range took a real deletion, so a backup
+cannot force a long skip. This also covers the first of two restored deletions. Beyond 64 ranges, a restored deletion gets the next consecutive number instead of its own.
+Rows of earlier releases have no ranges, and keep the first fix.

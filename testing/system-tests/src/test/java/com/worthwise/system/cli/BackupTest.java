@@ -156,6 +156,18 @@ final class BackupTest {
     }
 
     @Test
+    void invalidLineOfAnExportRestrictsOnlyIfItOverwrites() throws IOException {
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("text"));
+        Path file = Path.of(exportWorkspace());
+        Files.writeString(file, Files.readString(file).replace("*", "hr").replace("title", "unknown"));
+
+        importFile(workspaceId, file.toString());
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("*");
+        importFile(workspaceId, file.toString(), "--overwrite");
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+    }
+
+    @Test
     void laterOfTwoConcatenatedExportsWins() throws IOException {
         StringBuilder lines = new StringBuilder();
         for (String text : List.of("old", "new")) {

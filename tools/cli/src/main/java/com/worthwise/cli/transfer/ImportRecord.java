@@ -23,7 +23,9 @@ sealed interface ImportRecord {
         /** A line of an export, which can be older than the stored document. */
         EXPORT,
         /** Only the readers of a line that has been reported as invalid. */
-        INVALID_LINE
+        INVALID_LINE,
+        /** The same for a line of an export. */
+        INVALID_EXPORT
     }
 
     /** A document or its tombstone. A stored document with one of {@code equivalentIds} is the same page, and keeps its ID. */

@@ -253,7 +253,7 @@ final class JsonLinesSource implements ImportSource {
         }
     }
 
-    /** Passes on the readers of an invalid line, which restrict the stored page. Those of an export can be outdated. */
+    /** Passes on the readers of an invalid line, which restrict the stored page. */
     private void submitReaders(
             String location, String line, Map<String, Object> object, Consumer<ImportRecord> uploader) {
         Object readers = object.get("readers");
@@ -262,8 +262,7 @@ final class JsonLinesSource implements ImportSource {
         if (readers == null
                 || documentId == null
                 || targetId == null
-                || (workspaceId != null && !workspaceId.equals(targetId.toString()))
-                || markers.isExported(line)) {
+                || (workspaceId != null && !workspaceId.equals(targetId.toString()))) {
             return;
         }
         List<String> validReaders = (readers instanceof List<?> list ? list.stream() : Stream.of(readers))
@@ -277,7 +276,7 @@ final class JsonLinesSource implements ImportSource {
                 targetId.toString(),
                 DocumentRecord.ofFields(documentId.toString(), fields),
                 List.of(),
-                Origin.INVALID_LINE));
+                markers.isExported(line) ? Origin.INVALID_EXPORT : Origin.INVALID_LINE));
     }
 
     private ImportRecord parseRecord(String location, String line, Map<String, Object> object) {

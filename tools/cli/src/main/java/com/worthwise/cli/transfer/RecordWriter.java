@@ -60,6 +60,12 @@ final class RecordWriter {
             switch (record) {
                 case ImportRecord.OfDocument document
                 when document.origin() == Origin.INVALID_LINE -> invalidLines.add(new PendingRecord(document));
+                case ImportRecord.OfDocument document
+                when document.origin() == Origin.INVALID_EXPORT -> {
+                    if (options.overwrite()) {
+                        invalidLines.add(new PendingRecord(document));
+                    }
+                }
                 case ImportRecord.OfDocument document -> {
                     try {
                         unappliedReaders.checkRecord(document);
