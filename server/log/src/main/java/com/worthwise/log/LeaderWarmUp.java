@@ -3,7 +3,11 @@ package com.worthwise.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftHost;
+import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.log.write.RowOverlay;
+import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
@@ -19,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a leader's version checks and text encoding on the changes that a busy follower applies, and discards the
+ * Runs a leader's version checks, text encoding and evaluation on the changes that a busy follower applies, and discards the
  * results. A restarted node would otherwise load and compile that code when it first leads, at the full request rate.
  * It uses one thread at a time, and writes nothing. Thread-safe.
  */
@@ -88,12 +92,15 @@ final class LeaderWarmUp {
             }
         }
         WriteRequest request = WriteRequest.parseFrom(write.build().toByteArray());
-        resultBytes += new WritePreparer(state)
-                        .prepareWrite(request.getOperationsList(), CompletableFuture.completedFuture(true))
-                        .operations()
-                        .stream()
-                        .mapToInt(operation -> operation.toByteArray().length)
-                        .sum();
+        PreparedWrite prepared = new WritePreparer(state, new WriteMemory(0))
+                .prepareWrite(request.getOperationsList(), CompletableFuture.completedFuture(true));
+        RowOverlay overlay = new RowOverlay(state);
+        overlay.setCurrentWrite(prepared);
+        WriteTransaction transaction = overlay.startTransaction(0);
+        for (PreparedWrite.Operation operation : prepared.operations()) {
+            transaction.addDecision(transaction.evaluateOperation(operation.request(), operation.textStatus()));
+        }
+        resultBytes += transaction.createOutcomes().build().toByteArray().length;
         LOGGER.trace("a warm-up round finished: resultBytes={}", resultBytes);
     }
 }

@@ -5,8 +5,10 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RepairSource;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachine;
+import com.worthwise.consensus.StateMachine.ReplayConflict;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.StateWaiters;
+import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RepairQuery;
@@ -176,7 +178,8 @@ final class PartitionReplica implements StateMachine {
     public Object applyCommand(long index, ByteString bytes) {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes.size();
-        Object result = command.hasChange() ? applyChange(index, command) : state.applyWrites(index, command);
+        Object result =
+                command.hasChange() ? applyChange(index, command) : WriteCommands.applyCommand(state, index, command);
         if (!recoveredRangeRecorded && getPartition().getEpoch() != 0 && group.isApplyingNewEntry()) {
             recoveredRangeRecorded = true;
             context.addRecoveredRange(group.getGroupId(), getPartition().getRange());
@@ -210,10 +213,10 @@ final class PartitionReplica implements StateMachine {
 
     @Override
     public Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
-        return state.findReplayConflict(unappliedCommands);
+        return LegacyWrites.findReplayConflict(state, unappliedCommands);
     }
 
-    /** The leader checks its own copy at once, because its hints tell all replicas that a text is lost. */
+    /** The leader checks its own copy at once, because it must not encode a delta against a lost text. */
     @Override
     public void onRepairQuery(ByteString query) {
         ByteString key = LogTables.parseMessage(RepairQuery.parser(), query).getKey();
@@ -422,6 +425,11 @@ final class PartitionReplica implements StateMachine {
         @Override
         public void onPurgeQueued() {
             schedulePurge();
+        }
+
+        @Override
+        public boolean isPurging() {
+            return purgeScheduled;
         }
 
         @Override

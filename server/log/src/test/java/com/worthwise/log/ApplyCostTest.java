@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.Keys;
@@ -54,6 +54,21 @@ final class ApplyCostTest {
                 Operations.createDelete(keys.get(3)),
                 Operations.createPut(Operations.createKey(1, "new"), "d"),
                 Operations.createWorkspaceDeletion(2)));
+
+        assertThat(readCount).isZero();
+        assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
+    }
+
+    @Test
+    void followerReadsNothingForLargeRowsConcurrentWritesOrAPurgedWorkspace() {
+        replicateWrite(List.of(Operations.createWorkspaceDeletion(0), Operations.createReopening(0, 1)));
+        List.of(leader, follower).forEach(TestReplica::finishPurging);
+        readCount = 0;
+
+        ByteString key = putLargeDocuments().getFirst();
+        PreparedWrite concurrent = leader.prepareWrite(List.of(Operations.createPatch(key, "second")));
+        replicateWrite(List.of(Operations.createPatch(key, "first")));
+        leader.applyWrite(concurrent, follower);
 
         assertThat(readCount).isZero();
         assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
@@ -117,24 +132,21 @@ final class ApplyCostTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void smallPatchesOfLargeRowsApplyInBoundedBatchesAndResumeAfterACrash(boolean hinted) {
+    @ValueSource(ints = {1, 3})
+    void legacyPatchesOfLargeRowsApplyInBoundedBatchesAndResumeAfterACrash(int formatVersion) {
         List<ByteString> keys = putLargeDocuments();
         List<WriteOperation> patches =
                 keys.stream().map(key -> Operations.createPatch(key, "title")).toList();
-        PreparedWrite write =
-                hinted ? leader.prepareWrite(patches) : new PreparedWrite(patches, List.of(), 0, List.of());
-        assertThat(write.hints().stream().mapToLong(RowHint::getSerializedSize).sum())
-                .isLessThan(64 << 10);
-        assertThat(leader.applyWrite(write)).hasSize(LARGE_DOCUMENT_COUNT);
+        LogCommand command = leader.createLegacyCommand(patches, formatVersion);
+        assertThat(leader.applyLegacyCommand(command)).hasSize(LARGE_DOCUMENT_COUNT);
 
         allowedBatchCount = 3;
-        assertThatThrownBy(() -> follower.applyWrite(write)).hasMessage("crash");
+        assertThatThrownBy(() -> follower.applyLegacyCommand(command)).hasMessage("crash");
         allowedBatchCount = Integer.MAX_VALUE;
         follower.reload();
         assertThat(follower.getAppliedVersion())
                 .isStrictlyBetween((long) LARGE_DOCUMENT_COUNT, 2L * LARGE_DOCUMENT_COUNT);
-        follower.applyWrite(write);
+        follower.applyLegacyCommand(command);
 
         assertThat(follower.dumpRows()).isEqualTo(leader.dumpRows());
         assertThat(batchSizes).allMatch(batchBytes -> batchBytes < 1 << 20);
@@ -174,8 +186,7 @@ final class ApplyCostTest {
     }
 
     private void replicateWrite(List<WriteOperation> operations) {
-        PreparedWrite write = leader.prepareWrite(operations);
-        assertThat(follower.applyWrite(write)).isEqualTo(leader.applyWrite(write));
+        leader.applyWrite(leader.prepareWrite(operations), follower);
     }
 
     private static List<ByteString> createKeys(int count) {

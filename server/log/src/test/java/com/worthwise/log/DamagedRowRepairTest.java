@@ -13,7 +13,6 @@ import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.MemberCopies;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.TextStoreCopies;
-import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FieldSource;
@@ -131,7 +130,7 @@ final class DamagedRowRepairTest {
     void entryOfAnEarlierReleaseStillReplacesALostRow() throws IOException {
         rebuildTarget(Map.of("first", TOMBSTONE));
 
-        target.applyWrite(new PreparedWrite(List.of(createPut(4, "alice")), List.of(), 0, List.of()));
+        target.writeLegacyEntry(List.of(createPut(4, "alice")), 1);
 
         assertOutcomes(List.of(createPut(1, "*")), Outcome.STALE_SOURCE_VERSION);
     }

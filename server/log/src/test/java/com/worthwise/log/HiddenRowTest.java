@@ -30,13 +30,13 @@ final class HiddenRowTest {
         follower.change(Operations.createInitialization());
         ByteString key = KEYS.getFirst();
         PreparedWrite put = leader.prepareWrite(List.of(Operations.createPut(key, "old text")));
-        List.of(leader, follower).forEach(replica -> replica.applyWrite(put));
+        leader.applyWrite(put, follower);
         leader.write(Operations.createDelete(key));
         deleteAndReopenWorkspace();
         assertThat(follower.copyBatch(leader)).isTrue();
 
         PreparedWrite delete = leader.prepareWrite(List.of(Operations.createDelete(key)));
-        List.of(leader, follower).forEach(replica -> replica.applyWrite(delete));
+        leader.applyWrite(delete, follower);
         List.of(leader, follower).forEach(TestReplica::finishPurging);
 
         assertThat(follower.countRows("texts")).isZero();

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
-import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeList;
 import com.worthwise.protocol.message.Change;
@@ -83,9 +83,7 @@ final class SourceOrderTest {
         List<WriteOperation> operations =
                 List.of(addSourceVersion(Operations.createPut(key, "new"), 3), createPublicPut(key, 2));
 
-        assertThat(replica.applyWrite(new PreparedWrite(operations, List.of(), 0, List.of()))
-                        .getLast()
-                        .getOutcome())
+        assertThat(replica.writeLegacyEntry(operations, 1).getLast().getOutcome())
                 .isEqualTo(Outcome.STALE_SOURCE_VERSION);
     }
 
@@ -228,7 +226,7 @@ final class SourceOrderTest {
         }
 
         assertThat(operations.stream()
-                        .map(operation -> replica.applyWrite(replica.prepareWrite(List.of(operation)), false)
+                        .map(operation -> replica.writeLegacyEntry(List.of(operation), 2)
                                 .getFirst()
                                 .getVersion()))
                 .containsExactly(1L, 2L, 3L, 3L, 4L, 4L, 5L);
@@ -237,17 +235,17 @@ final class SourceOrderTest {
     @Test
     void copiedReplicaReplaysARestoreOfAnEarlierReleaseAsItsSourceDoes() {
         ByteString key = Operations.createKey(0, "page");
-        PreparedWrite restore = replica.prepareWrite(List.of(createTombstoneRestore(key, "title")));
-        replica.applyWrite(
-                replica.prepareWrite(List.of(
+        LogCommand restore = replica.createLegacyCommand(List.of(createTombstoneRestore(key, "title")), 2);
+        replica.writeLegacyEntry(
+                List.of(
                         addSourceVersion(Operations.createPut(key, "text"), 1),
                         addSourceVersion(Operations.createPatch(key, "title"), 3),
-                        addSourceVersion(Operations.createDelete(key), 2))),
-                false);
+                        addSourceVersion(Operations.createDelete(key), 2)),
+                2);
         TestReplica copy = new TestReplica(TestReplica.createSimulatedDisk(), "copy", Operations.PARTITION_ID);
         assertThat(copy.copyBatch(replica)).isTrue();
 
-        assertThat(copy.applyWrite(restore, false)).isEqualTo(replica.applyWrite(restore, false));
+        assertThat(copy.applyLegacyCommand(restore)).isEqualTo(replica.applyLegacyCommand(restore));
     }
 
     private static WriteOperation createTombstoneRestore(ByteString key, String title) {

@@ -1,10 +1,17 @@
 package com.worthwise.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
+import com.worthwise.log.evaluation.Decision;
+import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
+import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
+import com.worthwise.log.message.RowHint;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
@@ -13,7 +20,10 @@ import com.worthwise.log.state.RowPurger;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.PreparedWrite;
+import com.worthwise.log.write.RowOverlay;
+import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -53,6 +63,10 @@ final class TestReplica implements PartitionState.Listener {
     PartitionState state;
     final VersionMap versionMap = new VersionMap(new AtomicLong(1 << 20));
     TestReplica child;
+    private boolean purging = true;
+
+    /** An entry as a leader proposes it, and the answers that hold if it applies. */
+    record EvaluatedWrite(LogCommand command, List<WriteResult> results) {}
 
     TestReplica(Disk disk, String path, long partitionId) {
         this(disk, disk.openDatabase(path, LogTables.ALL), partitionId);
@@ -98,23 +112,79 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     PreparedWrite prepareWrite(List<WriteOperation> operations) {
-        return new WritePreparer(state).prepareWrite(operations, CompletableFuture.completedFuture(true));
+        return new WritePreparer(state, new WriteMemory(0))
+                .prepareWrite(operations, CompletableFuture.completedFuture(true));
     }
 
-    /** Without hints, the entry is one of format version 1. */
-    List<WriteResult> applyWrite(PreparedWrite write) {
-        return applyWrite(write, !write.hints().isEmpty());
+    EvaluatedWrite evaluateWrite(PreparedWrite write) {
+        RowOverlay overlay = new RowOverlay(state);
+        overlay.setCurrentWrite(write);
+        WriteTransaction transaction = overlay.startTransaction(getNextIndex());
+        List<WriteResult> results = new ArrayList<>();
+        for (PreparedWrite.Operation operation : write.operations()) {
+            Decision decision = transaction.evaluateOperation(operation.request(), operation.textStatus());
+            transaction.addDecision(decision);
+            results.add(decision.result());
+        }
+        return new EvaluatedWrite(
+                createCommand()
+                        .setOutcomes(transaction.createOutcomes().setLeaderAppliedVersion(getAppliedVersion()))
+                        .build(),
+                results);
     }
 
-    /** Without {@code tracksLostSources}, the entry is one of an earlier release. */
-    List<WriteResult> applyWrite(PreparedWrite write, boolean tracksLostSources) {
-        LogCommand.Builder command = createCommand()
-                .setOrdersFields(!write.hints().isEmpty())
-                .setTracksLostSources(tracksLostSources)
-                .addAllHints(write.hints())
-                .setHintVersion(write.hintVersion());
-        write.operations().forEach(operation -> command.addOperations(operation.toByteString()));
-        return state.applyWrites(getNextIndex(), command.build()).getResultsList();
+    /** Evaluates {@code write} here, and applies the entry here and at {@code followers}. */
+    List<WriteResult> applyWrite(PreparedWrite write, TestReplica... followers) {
+        EvaluatedWrite entry = evaluateWrite(write);
+        assertThat(applyCommand(entry.command())).isTrue();
+        for (TestReplica follower : followers) {
+            assertThat(follower.applyCommand(entry.command())).isTrue();
+        }
+        return entry.results();
+    }
+
+    /** Parses {@code command} from its bytes, as a replica does, and returns false if its outcomes did not apply. */
+    boolean applyCommand(LogCommand command) {
+        return WriteCommands.applyCommand(
+                state, getNextIndex(), LogTables.parseMessage(LogCommand.parser(), command.toByteString()));
+    }
+
+    /** Returns the entry that a leader with {@code formatVersion}, from 1 to 3, would propose in this state. */
+    LogCommand createLegacyCommand(List<WriteOperation> operations, int formatVersion) {
+        LogCommand.Builder command =
+                createCommand().setOrdersFields(formatVersion >= 2).setTracksLostSources(formatVersion >= 3);
+        PreparedWrite write = prepareWrite(operations);
+        for (PreparedWrite.Operation operation : write.operations()) {
+            ByteString key = operation.request().getKey();
+            command.addOperations(operation.request().toByteString());
+            if (formatVersion >= 2) {
+                RowHint.Builder hint = command.addHintsBuilder()
+                        .setWorkspace(write.rows().get(Keys.getWorkspaceKey(key)))
+                        .setComparedTextVersion(operation.textStatus().comparedTextVersion())
+                        .setTextEqual(operation.textStatus().equal())
+                        .setTextLost(operation.textStatus().lost());
+                if (!Keys.isWorkspaceBoundary(key) && write.rows().containsKey(key)) {
+                    hint.setDocument(write.rows().get(key));
+                }
+            }
+        }
+        return command.build();
+    }
+
+    List<WriteResult> applyLegacyCommand(LogCommand command) {
+        if (command.getSkipVersions()) {
+            applyCommand(command);
+            return List.of();
+        }
+        return new LegacyWrites(state, getNextIndex(), command).applyOperations();
+    }
+
+    List<WriteResult> writeLegacyEntry(List<WriteOperation> operations, int formatVersion) {
+        return applyLegacyCommand(createLegacyCommand(operations, formatVersion));
+    }
+
+    ByteString readStoredRow(ByteString key) {
+        return state.readStoredRow(key);
     }
 
     void loadVersionMap() {
@@ -174,6 +244,7 @@ final class TestReplica implements PartitionState.Listener {
         while (working) {
             working = runPurgeStep();
         }
+        purging = false;
     }
 
     /** Copies one page from {@code source}, and returns true if it was the last. */
@@ -211,7 +282,14 @@ final class TestReplica implements PartitionState.Listener {
     public void onVersionMapReset() {}
 
     @Override
-    public void onPurgeQueued() {}
+    public void onPurgeQueued() {
+        purging = true;
+    }
+
+    @Override
+    public boolean isPurging() {
+        return purging;
+    }
 
     @Override
     public void createChild(long childPartitionId, List<Replica> members, Consumer<Database> initializer) {

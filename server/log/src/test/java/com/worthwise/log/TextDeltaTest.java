@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
@@ -31,7 +32,7 @@ final class TextDeltaTest {
 
     private final Disk disk = TestReplica.createSimulatedDisk();
     private final TestReplica replica = TestReplica.createInitialized(disk);
-    private final WritePreparer preparer = new WritePreparer(replica.state);
+    private final WritePreparer preparer = new WritePreparer(replica.state, new WriteMemory(0));
     private final long baseVersion = replica.write(encodePut(BASE)).getVersion();
 
     @Test
@@ -256,7 +257,8 @@ final class TextDeltaTest {
         operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
         return preparer.prepareWrite(List.of(operation.build()), response)
                 .operations()
-                .getFirst();
+                .getFirst()
+                .request();
     }
 
     private BaseTextEraser.Step prepareErasure() {

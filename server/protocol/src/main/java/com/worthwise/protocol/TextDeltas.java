@@ -95,6 +95,33 @@ public final class TextDeltas {
                 .build();
     }
 
+    /**
+     * Returns {@code delta}, which describes {@code chunks}, with the offsets of its copied chunks in the base page of the live document
+     * {@code target}. Its literals stay valid. Returns null if {@code target} does not use one of those chunks from its base page.
+     */
+    public static @Nullable TextDelta rebaseDelta(TextDelta delta, ChunkList chunks, Change target) {
+        ChunkList targetChunks = new ChunkList(target.getHeader().getChunkList());
+        int[] targetOffsets = decodeBaseOffsets(targetChunks, target.hasDelta() ? target.getDelta() : null);
+        Map<ChunkHash, Integer> offsetsByHash = new HashMap<>();
+        for (int index = 0; index < targetOffsets.length; index++) {
+            offsetsByHash.merge(targetChunks.getHash(index), targetOffsets[index], Math::max);
+        }
+        int[] offsets = decodeBaseOffsets(delta);
+        ByteBuffer rebasedOffsets = ByteBuffer.allocate(Integer.BYTES * offsets.length);
+        for (int index = 0; index < offsets.length; index++) {
+            int offset = offsets[index] < 0 ? -1 : offsetsByHash.getOrDefault(chunks.getHash(index), -1);
+            if (offsets[index] >= 0 && offset < 0) {
+                return null;
+            }
+            rebasedOffsets.putInt(offset);
+        }
+        return delta.toBuilder()
+                .setBaseVersion(getBaseVersion(target))
+                .setBaseBytes(getBaseBytes(target))
+                .setBaseOffsets(UnsafeByteOperations.unsafeWrap(rebasedOffsets.array()))
+                .build();
+    }
+
     /** Returns true if {@code current} uses every chunk of their common base page that {@code next} uses. */
     public static boolean retainsBaseChunks(TextDelta current, TextDelta next) {
         int[] currentOffsets = decodeBaseOffsets(current);

@@ -2,6 +2,7 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
@@ -13,7 +14,6 @@ import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WorkspaceState;
-import com.worthwise.protocol.message.WriteOperation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +22,12 @@ public final class Changes {
     private Changes() {}
 
     /** Returns the version of the put that wrote the page of {@code row}, or 0 if it is not a live document. */
-    static long getBaseVersion(DocumentRow row) {
+    public static long getBaseVersion(DocumentRow row) {
         return row.hasDelta() ? row.getDelta().getBaseVersion() : row.getTextVersion();
     }
 
     /** Returns true if {@code row} has the base page of {@code delta}, and no replica can have erased a chunk that it uses. */
-    static boolean hasBaseChunks(DocumentRow row, TextDelta delta) {
+    public static boolean hasBaseChunks(DocumentRow row, TextDelta delta) {
         // An entry without previous_text_version was written by a release that erased nothing.
         return delta.getBaseVersion() == getBaseVersion(row)
                 && (!row.hasDelta()
@@ -48,7 +48,7 @@ public final class Changes {
     }
 
     /** Returns true if {@code text}, that of {@code row}, equals the page of {@code put}, also between the chunks. */
-    static boolean hasText(DocumentRow row, @Nullable StoredText text, PutDocument put) {
+    public static boolean hasText(DocumentRow row, @Nullable StoredText text, PutDocument put) {
         if (text == null || !text.isCompleteAfter(row, 0)) {
             return false;
         }
@@ -59,14 +59,6 @@ public final class Changes {
                         new PageText(put.getPageText()).readText(),
                         DocumentText.fromChange(createDocumentChange(ByteString.EMPTY, row, text))
                                 .readText());
-    }
-
-    /** Returns about what {@code operation}, which has no plain text, can add to a document's row. */
-    public static int countBytesWithoutText(WriteOperation operation) {
-        PutDocument put = operation.getPut();
-        return operation.getSerializedSize()
-                - put.getPageText().size()
-                - put.getDelta().getLiterals().size();
     }
 
     static boolean hasPageAfter(DocumentRow row, long version) {
@@ -94,10 +86,14 @@ public final class Changes {
 
     /** Returns the document with the parts that {@code text} has, or the tombstone. */
     public static Change createDocumentChange(ByteString key, DocumentRow row, StoredText text) {
+        return buildDocumentChange(key, row, text).build();
+    }
+
+    private static Change.Builder buildDocumentChange(ByteString key, DocumentRow row, StoredText text) {
         Change.Builder change =
                 Change.newBuilder().setKey(key).setVersion(row.getVersion()).setLogTimeMillis(row.getLogTimeMillis());
         if (!row.hasHeader()) {
-            return change.setKind(Change.Kind.DOCUMENT_TOMBSTONE).build();
+            return change.setKind(Change.Kind.DOCUMENT_TOMBSTONE);
         }
         if (row.hasDelta()) {
             change.setDelta(row.getDelta());
@@ -105,12 +101,34 @@ public final class Changes {
         return text.addToChange(change)
                 .setHeader(row.getHeader())
                 .addAllReaders(row.getReaders().getValuesList())
-                .setTextVersion(row.getTextVersion())
-                .build();
+                .setTextVersion(row.getTextVersion());
     }
 
-    /** Returns {@code change} with a description of {@code replaced}, the document's row before it. */
-    static Change addPrevious(Change change, DocumentRow replaced) {
+    /** Returns the change of the feed for {@code change}. Its key and text are slices of the entry. */
+    static Change decodeChange(RowChange change, long logTimeMillis) {
+        if (change.getRow().isEmpty()) {
+            return createDeletionChange(
+                    change.getKey(),
+                    WorkspaceRow.newBuilder()
+                            .setDeletedVersion(change.getVersion())
+                            .setDeletedLogTimeMillis(logTimeMillis)
+                            .build());
+        }
+        Change.Builder document = buildDocumentChange(
+                change.getKey(), LogTables.decodeDocument(change.getRow()), StoredText.NONE.applyChange(change));
+        // A store can have a lost document or its tombstone, so it must read what it replaces.
+        if (!change.getPreviousLost()) {
+            // A store caches the chunk list, which as a slice would retain the whole entry.
+            ByteString chunkList = change.getKeepsChunkList()
+                    ? document.getHeader().getChunkList()
+                    : ByteString.copyFrom(change.getPrevious().getChunkList().asReadOnlyByteBuffer());
+            document.setPrevious(change.getPrevious().toBuilder().setChunkList(chunkList));
+        }
+        return document.build();
+    }
+
+    /** Describes {@code replaced}, a document's row before a change. */
+    public static PreviousDocument.Builder describePrevious(DocumentRow replaced) {
         PreviousDocument.Builder previous = PreviousDocument.newBuilder();
         if (replaced.hasHeader()) {
             ChunkList chunks = new ChunkList(replaced.getHeader().getChunkList());
@@ -123,7 +141,7 @@ public final class Changes {
         } else {
             previous.setTombstoneVersion(replaced.getVersion());
         }
-        return change.toBuilder().setPrevious(previous).build();
+        return previous;
     }
 
     public static Change createDeletionChange(ByteString workspaceKey, WorkspaceRow row) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a {@link Restore}: the document ends exactly as the operation has it, or does not change at all. */
-final class DocumentRestore {
+public final class DocumentRestore {
     private DocumentRestore() {}
 
     /** Returns the title and the attributes of a live document, or those that a tombstone retains. */
@@ -60,7 +60,7 @@ final class DocumentRestore {
      * @param isTextLost no replica can read the stored text
      * @param textEqual is called only for a live document with the chunks of the operation
      */
-    static @Nullable WriteResult checkRestore(
+    public static @Nullable WriteResult checkRestore(
             WriteOperation operation,
             DocumentRow stored,
             long deletedVersion,
@@ -118,7 +118,7 @@ final class DocumentRestore {
         return unchanged ? createUnchangedResult(stored) : null;
     }
 
-    static WriteResult createUnchangedResult(DocumentRow stored) {
+    public static WriteResult createUnchangedResult(DocumentRow stored) {
         return WriteResult.newBuilder()
                 .setVersion(stored.getVersion())
                 .setUnchanged(true)
@@ -126,7 +126,7 @@ final class DocumentRestore {
     }
 
     /** Returns the result of the restore that has replaced {@code previous} by {@code row}. */
-    static WriteResult createAppliedResult(DocumentRow previous, DocumentRow row) {
+    public static WriteResult createAppliedResult(DocumentRow previous, DocumentRow row) {
         WriteResult.Builder result = WriteResult.newBuilder().setVersion(row.getVersion());
         if (previous.hasHeader()) {
             Stream.of(Field.values())
@@ -148,7 +148,7 @@ final class DocumentRestore {
     }
 
     /** Completes {@code row}, to which the operation has been applied as a put or delete without a source version. */
-    static void completeRow(WriteOperation operation, DocumentRow stored, DocumentRow.Builder row) {
+    public static void completeRow(WriteOperation operation, DocumentRow stored, DocumentRow.Builder row) {
         Restore restore = operation.getRestore();
         PutDocument tombstone = restore.getTombstone();
         if (tombstone.hasReaders()) {

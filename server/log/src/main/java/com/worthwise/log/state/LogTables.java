@@ -103,7 +103,7 @@ public final class LogTables {
     }
 
     /** Like {@link #decodeDocument(ByteString)}, but omits no field. */
-    static DocumentRow decodeWholeDocument(ByteString value) {
+    public static DocumentRow decodeWholeDocument(ByteString value) {
         return value.isEmpty()
                 ? DocumentRow.getDefaultInstance()
                 : parseInput(DocumentRow.parser(), value.substring(Long.BYTES).newCodedInput(), value.size());
@@ -152,11 +152,31 @@ public final class LogTables {
      * @param newText the parts of a live document's text that differ from the stored ones
      */
     static void putDocument(WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
-        batch.put(ROWS, key, encodeDocument(row));
-        deleteIndexEntry(batch, stored.getVersion(), row.getVersion());
-        insertIndexEntry(batch, key, stored.getVersion(), row.getVersion(), row.getLogTimeMillis());
-        putTextValue(batch, key, stored.hasHeader(), row.hasHeader(), newText.page());
-        putTextValue(batch, TextDeltas.createRowKey(key), stored.hasDelta(), row.hasDelta(), newText.literals());
+        putEncodedDocument(
+                batch,
+                key,
+                encodeDocument(row),
+                row.getLogTimeMillis(),
+                DocumentFootprint.fromRow(stored),
+                DocumentFootprint.fromRow(row),
+                newText);
+    }
+
+    /** Like {@link #putDocument}, for the stored form {@code value} of the new row. */
+    static void putEncodedDocument(
+            WriteBatch batch,
+            byte[] key,
+            byte[] value,
+            long logTimeMillis,
+            DocumentFootprint replaced,
+            DocumentFootprint written,
+            StoredText newText) {
+        batch.put(ROWS, key, value);
+        deleteIndexEntry(batch, replaced.version(), written.version());
+        insertIndexEntry(batch, key, replaced.version(), written.version(), logTimeMillis);
+        putTextValue(batch, key, replaced.hasPage(), written.hasPage(), newText.page());
+        putTextValue(
+                batch, TextDeltas.createRowKey(key), replaced.hasLiterals(), written.hasLiterals(), newText.literals());
     }
 
     /** Replaces a workspace's row and index entries, and returns true if that queued a purge. */
@@ -215,7 +235,8 @@ public final class LogTables {
         batch.insert(CHANGES, encodeLong(newVersion), value);
     }
 
-    private static byte[] encodeDocument(DocumentRow row) {
+    /** Returns the stored form of {@code row}. */
+    public static byte[] encodeDocument(DocumentRow row) {
         byte[] value = new byte[Long.BYTES + row.getSerializedSize()];
         ByteBuffer.wrap(value).putLong(row.hasHeader() ? row.getVersion() : 0);
         try {

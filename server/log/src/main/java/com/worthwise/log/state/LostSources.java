@@ -8,17 +8,17 @@ import com.worthwise.protocol.message.WriteOperation;
  * Decides the writes to a row whose source versions damage has destroyed. A replay of an old write looks like a new one there, so
  * only a restore that overwrites the document can set them again.
  */
-final class LostSources {
+public final class LostSources {
     private LostSources() {}
 
-    static boolean refusesOperation(DocumentRow row, WriteOperation operation) {
+    public static boolean refusesOperation(DocumentRow row, WriteOperation operation) {
         Restore restore = operation.getRestore();
         return hasLostSources(row)
                 && (operation.hasSourceVersion() || (restore.getSourcesCount() > 0 && !restore.getOverwrite()));
     }
 
     /** Returns true if the source versions of {@code row} are lost also after {@code operation}. */
-    static boolean isLostAfter(DocumentRow row, WriteOperation operation) {
+    public static boolean isLostAfter(DocumentRow row, WriteOperation operation) {
         Restore restore = operation.getRestore();
         boolean setsReaders =
                 operation.getPut().hasReaders() || restore.getTombstone().hasReaders();
@@ -34,7 +34,7 @@ final class LostSources {
                         || SourceOrder.findHighestSourceVersion(row).isEmpty());
     }
 
-    static boolean hasLostSources(DocumentRow row) {
+    public static boolean hasLostSources(DocumentRow row) {
         return row.getLost() || row.getSourcesLost();
     }
 }

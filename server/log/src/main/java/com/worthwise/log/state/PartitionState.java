@@ -2,14 +2,14 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
-import com.worthwise.consensus.StateMachine.ReplayConflict;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
-import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.TextDeltas;
@@ -21,8 +21,6 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.CatchUpProgress;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -30,18 +28,15 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic state machine of one partition replica. Each write batch includes the applied position. A command is one batch, or
- * several if its rows are large. The group's event loop calls the methods that write; those that read are thread-safe.
+ * The deterministic state machine of one partition replica. Each write batch includes the applied position. A command is one batch.
+ * The group's event loop calls the methods that write; those that read are thread-safe.
  */
 public final class PartitionState {
     /** More writes than a replica can be behind by. */
@@ -55,6 +50,9 @@ public final class PartitionState {
 
     private static final long CHILD_APPLIED_INDEX = 1;
 
+    /** The listener gets the changes of about this many bytes of rows at a time. Parsed, they can take 25 times as much. */
+    private static final int MAX_DECODED_ROW_BYTES = 512 << 10;
+
     private final long partitionId;
     private final Database database;
     private final Listener listener;
@@ -65,12 +63,6 @@ public final class PartitionState {
     private double copyBacklogShare;
     private BacklogSummary backlogSummary;
 
-    /** The last entry that has passed {@link #findReplayConflict}. */
-    private long checkedIndex;
-
-    /** The applied version at the start or after the latest state copy. A hint from before it can predate a repair. */
-    private long loadedVersion;
-
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
@@ -78,6 +70,9 @@ public final class PartitionState {
 
         /** There is work for the {@link RowPurger}. */
         void onPurgeQueued();
+
+        /** Returns false only if the {@link RowPurger} has found no work since the start and the last {@link #onPurgeQueued}. */
+        boolean isPurging();
 
         /** The {@link VersionMap} was emptied. */
         void onVersionMapReset();
@@ -105,120 +100,76 @@ public final class PartitionState {
         return applied;
     }
 
-    /** Applies a command without a partition change, and returns the results of the operations that this call applied. */
-    public WriteResponse applyWrites(long index, LogCommand command) {
+    /** Applies a command that has no writes and no partition change. */
+    public void applyTick(long index, LogCommand command) {
         PositionRow position = advancePosition(index, command).build();
-        WriteResponse.Builder response = WriteResponse.newBuilder();
-        if (command.getOperationsCount() > 0) {
-            if (index <= applied.position().getReplayCheckIndex() || mayPredateRepair(command)) {
-                prepareReplay(index, command);
-            }
-            int doneCount = countAppliedOperations(index);
-            while (doneCount < command.getOperationsCount()) {
-                doneCount = applyOperations(command, doneCount, position, response);
-            }
-        } else if (command.getSkipVersions()) {
+        if (command.getSkipVersions()) {
             skipVersions(position, command);
-        } else {
-            WriteBatch batch = new WriteBatch();
-            if (command.hasBacklog()) {
-                backlogSummary = command.getBacklog();
-                batch.put(LogTables.CONTROL, LogTables.BACKLOG_KEY, backlogSummary.toByteArray());
-            }
-            writeBatch(database, batch, position);
-            publishState(position, applied.partition());
-        }
-        return response.build();
-    }
-
-    /** Evaluates {@code operation} with the flags and the only hint of {@code command}, and writes nothing. Call it on the event loop. */
-    public boolean wouldAssignVersion(WriteOperation operation, LogCommand command) {
-        WriteTransaction transaction = new WriteTransaction(database, versionMap, command, applied.position());
-        transaction.applyOperation(
-                operation, command.getHints(0), applied.partition().getRange());
-        return transaction.getLastVersion() != applied.getAppliedVersion();
-    }
-
-    /** Returns the first of {@code unappliedCommands} that fails a {@link ReplayCheck}. */
-    public Optional<ReplayConflict> findReplayConflict(Supplier<NavigableMap<Long, ByteString>> unappliedCommands) {
-        long lastIndex = applied.position().getReplayCheckIndex();
-        if (lastIndex == 0) {
-            return Optional.empty();
-        }
-        ReplayCheck check = new ReplayCheck(database);
-        for (Map.Entry<Long, ByteString> entry :
-                unappliedCommands.get().headMap(lastIndex, true).entrySet()) {
-            long index = entry.getKey();
-            Optional<String> cause = check.findConflict(
-                    LogTables.parseMessage(LogCommand.parser(), entry.getValue()), countAppliedOperations(index));
-            if (cause.isPresent()) {
-                return Optional.of(new ReplayConflict(index, cause.get()));
-            }
-            checkedIndex = index;
-        }
-        return Optional.empty();
-    }
-
-    /** Restores the altered rows that {@code command} has hints for. Throws CORRUPT for a conflict in an entry that arrived after the check. */
-    private void prepareReplay(long index, LogCommand command) {
-        ReplayCheck check = new ReplayCheck(database);
-        Optional<String> cause = check.findConflict(command, countAppliedOperations(index));
-        if (index > checkedIndex && index <= applied.position().getReplayCheckIndex() && cause.isPresent()) {
-            throw new DiskException(
-                    DiskException.Kind.CORRUPT, "cannot apply index=" + index + ", because " + cause.get(), null);
-        }
-        if (check.hasHintedRows()) {
-            check.writeHintedRows();
-            // The higher version also rejects the altered rows that a running load step has read.
-            versionMap.resetState(applied.getAppliedVersion() + 1);
-            listener.onVersionMapReset();
-        }
-    }
-
-    /** A leader can read a row before it is damaged, and append the entry after it has reported its last index to the repair. */
-    private boolean mayPredateRepair(LogCommand command) {
-        return command.getHintVersion() < loadedVersion && command.getTracksLostSources() && !command.getSalvaged();
-    }
-
-    private int countAppliedOperations(long index) {
-        return applied.position().getPartialIndex() == index
-                ? applied.position().getPartialOperationCount()
-                : 0;
-    }
-
-    /** Applies operations from {@code startIndex} in one write batch, and returns the index after the last. */
-    private int applyOperations(
-            LogCommand command, int startIndex, PositionRow entryPosition, WriteResponse.Builder response) {
-        long afterVersion = applied.getAppliedVersion();
-        PositionRow.Builder position = entryPosition.toBuilder().setAppliedVersion(afterVersion);
-        WriteTransaction transaction = new WriteTransaction(database, versionMap, command, position.build());
-        int endIndex = startIndex;
-        for (; endIndex < command.getOperationsCount() && !transaction.isFull(); endIndex++) {
-            response.addResults(transaction.applyOperation(
-                    LogTables.parseMessage(WriteOperation.parser(), command.getOperations(endIndex)),
-                    command.getHintsCount() == 0 ? RowHint.getDefaultInstance() : command.getHints(endIndex),
-                    applied.partition().getRange()));
-        }
-        if (endIndex < command.getOperationsCount()) {
-            position.setAppliedIndex(applied.position().getAppliedIndex())
-                    .setReplayCheckIndex(applied.position().getReplayCheckIndex())
-                    .setPartialIndex(entryPosition.getAppliedIndex())
-                    .setPartialOperationCount(endIndex);
+            return;
         }
         WriteBatch batch = new WriteBatch();
-        boolean purgeQueued = transaction.writeRows(batch);
-        PositionRow newPosition =
-                position.setAppliedVersion(transaction.getLastVersion()).build();
-        transaction.commitRows(afterVersion, () -> writeBatch(database, batch, newPosition));
-        if (newPosition.getAppliedVersion() != afterVersion) {
-
-            listener.onVersionsAssigned(afterVersion, newPosition, transaction.getChanges());
+        if (command.hasBacklog()) {
+            backlogSummary = command.getBacklog();
+            batch.put(LogTables.CONTROL, LogTables.BACKLOG_KEY, backlogSummary.toByteArray());
         }
-        publishState(newPosition, applied.partition());
-        if (purgeQueued) {
+        writeBatch(database, batch, position);
+        publishState(position, applied.partition());
+    }
+
+    /**
+     * Stores {@code outcomes} and {@code entryPosition}, a result of {@link #advancePosition}. If the outcomes were evaluated against
+     * another version or range, it stores only the position and returns false.
+     */
+    public boolean applyOutcomes(WriteOutcomes outcomes, PositionRow entryPosition) {
+        if (applied.getAppliedVersion() < outcomes.getLeaderAppliedVersion()) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT,
+                    "partitionId=" + partitionId + " has diverged from its leader at index="
+                            + entryPosition.getAppliedIndex() + ": appliedVersion=" + applied.getAppliedVersion()
+                            + " leaderAppliedVersion=" + outcomes.getLeaderAppliedVersion(),
+                    null);
+        }
+        if (outcomes.getPreviousVersion() != applied.getAppliedVersion()
+                || !outcomes.getRange().equals(applied.partition().getRange())) {
+            writeBatch(database, new WriteBatch(), entryPosition);
+            publishState(entryPosition, applied.partition());
+            return false;
+        }
+        PositionRow position = entryPosition.toBuilder()
+                .setAppliedVersion(outcomes.getLastVersion())
+                .build();
+        OutcomeBatch rows = new OutcomeBatch(outcomes, listener.isPurging() ? database : null);
+        rows.commitRows(versionMap, batch -> writeBatch(database, batch, position));
+        publishChanges(outcomes, position);
+        publishState(position, applied.partition());
+        if (rows.isPurgeQueued()) {
             listener.onPurgeQueued();
         }
-        return endIndex;
+        return true;
+    }
+
+    private void publishChanges(WriteOutcomes outcomes, PositionRow position) {
+        long afterVersion = outcomes.getPreviousVersion();
+        List<Change> changes = new ArrayList<>();
+        long rowBytes = 0;
+        for (RowChange change : outcomes.getChangesList()) {
+            changes.add(Changes.decodeChange(change, outcomes.getLogTimeMillis()));
+            rowBytes += change.getRow().size();
+            if (rowBytes >= MAX_DECODED_ROW_BYTES) {
+                listener.onVersionsAssigned(
+                        afterVersion,
+                        position.toBuilder()
+                                .setAppliedVersion(change.getVersion())
+                                .build(),
+                        changes);
+                afterVersion = change.getVersion();
+                changes = new ArrayList<>();
+                rowBytes = 0;
+            }
+        }
+        if (afterVersion < position.getAppliedVersion()) {
+            listener.onVersionsAssigned(afterVersion, position, changes);
+        }
     }
 
     private void skipVersions(PositionRow position, LogCommand command) {
@@ -246,8 +197,6 @@ public final class PartitionState {
                     child.members(),
                     childDatabase -> initializeChild(childDatabase, child.partition(), skipped));
         }
-        // The hints of a command that was salvaged from a damaged WAL can show rows that a lost entry wrote.
-        versionMap.invalidateEarlierReads(skipped.getAppliedVersion());
         listener.onVersionsAssigned(afterVersion, skipped, List.of());
         storePartition(
                 result.partition(), skipped, !result.partition().getRange().equals(recovered.getRange()));
@@ -403,11 +352,14 @@ public final class PartitionState {
         return version;
     }
 
-    /** Returns the stored value of a document row: that of {@code hint} if it still holds. Call it on the event loop. */
-    public ByteString resolveHint(ByteString key, RowHint hint, long hintVersion) {
-        return hint.hasDocument() && versionMap.isUnchangedSince(key, hintVersion)
-                ? hint.getDocument()
-                : readStoredRow(key);
+    /** Returns the readable values of a document in the text table. */
+    public StoredText readStoredText(ByteString key) {
+        return new PartitionReader(database).readIntactText(key, true, true);
+    }
+
+    /** Returns true if a row of {@code key} that was read after {@code readVersion} had been applied is certainly still current. */
+    public boolean isUnchangedSince(ByteString key, long readVersion) {
+        return versionMap.isUnchangedSince(key, readVersion);
     }
 
     public ByteString createCopyRequest() {
@@ -462,13 +414,13 @@ public final class PartitionState {
                 StateCopy.isUnfinished(database),
                 copyBatchCount);
         if (!loaded.copying()) {
-            loadedVersion = loaded.getAppliedVersion();
-            versionMap.resetState(loadedVersion);
+            versionMap.resetState(loaded.getAppliedVersion());
         }
         return loaded;
     }
 
-    private PositionRow.Builder advancePosition(long index, LogCommand command) {
+    /** Returns the position after the command at {@code index}, without the versions that it assigns. It stores nothing. */
+    public PositionRow.Builder advancePosition(long index, LogCommand command) {
         if (applied.copying()) {
             throw new IllegalStateException(
                     "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the writes of a document by source version, field by field, so that any order of arrival gives the same
  * document. A write without a source version counts as following the highest one so far.
  */
-final class SourceOrder {
+public final class SourceOrder {
     /** The source version of a field that no versioned write has set. */
     static final long NONE = -1;
 
@@ -26,7 +26,7 @@ final class SourceOrder {
     private static final List<Field> FIELDS = List.of(Field.values());
 
     /** {@code TEXT} includes whether the document exists. */
-    enum Field {
+    public enum Field {
         TEXT,
         TITLE,
         READERS,
@@ -36,7 +36,7 @@ final class SourceOrder {
     private SourceOrder() {}
 
     /** Returns the fields that {@code operation} sets and that have a lower source version in {@code row}. */
-    static Set<Field> selectFields(WriteOperation operation, DocumentRow row) {
+    public static Set<Field> selectFields(WriteOperation operation, DocumentRow row) {
         Set<Field> fields = EnumSet.noneOf(Field.class);
         for (Field field : FIELDS) {
             if (setsField(operation, field)
@@ -48,7 +48,7 @@ final class SourceOrder {
     }
 
     /** Returns the write that had {@code sourceVersion}, or null if there was none or it has been superseded. */
-    static @Nullable SourceVersion findWrite(DocumentRow row, long sourceVersion) {
+    public static @Nullable SourceVersion findWrite(DocumentRow row, long sourceVersion) {
         if (sourceVersion >= getSourceVersion(row, Field.TEXT)) {
             for (Field field : FIELDS) {
                 if (getSourceVersion(row, field) == sourceVersion) {
@@ -60,7 +60,7 @@ final class SourceOrder {
     }
 
     /** Returns true if a restore or writes without a source version have undone {@code operation}, which {@code row} identifies. */
-    static boolean isUndone(WriteOperation operation, DocumentRow row) {
+    public static boolean isUndone(WriteOperation operation, DocumentRow row) {
         StringList readers = operation.hasPatch()
                 ? operation.getPatch().getReaders()
                 : operation.getPut().getReaders();
@@ -85,7 +85,7 @@ final class SourceOrder {
     }
 
     /** Returns the first version of {@code operation} if it is a patch of only the readers that a later put has kept, or 0. */
-    static long findVersionOfKeptReaders(WriteOperation operation, DocumentRow row) {
+    public static long findVersionOfKeptReaders(WriteOperation operation, DocumentRow row) {
         SourceVersion source = getSource(row, Field.READERS);
         return source.getSourceVersion() == operation.getSourceVersion()
                         && operation
@@ -106,7 +106,7 @@ final class SourceOrder {
     }
 
     /** Returns {@code row} without the retained fields that no put can bring back. */
-    static DocumentRow dropUnusableFields(DocumentRow row) {
+    public static DocumentRow dropUnusableFields(DocumentRow row) {
         if (!row.hasRetainedFields()) {
             return row;
         }
@@ -124,7 +124,7 @@ final class SourceOrder {
     }
 
     /** Records in {@code row}, which has its new version, that {@code operation} has set {@code fields}. */
-    static void recordWrite(
+    public static void recordWrite(
             WriteOperation operation, Set<Field> fields, DocumentRow previous, DocumentRow.Builder row) {
         if (operation.hasRestriction()) {
             return;
@@ -142,18 +142,18 @@ final class SourceOrder {
         }
     }
 
-    static long getSourceVersion(DocumentRow row, Field field) {
+    public static long getSourceVersion(DocumentRow row, Field field) {
         SourceVersion source = getSource(row, field);
         return source.getUnset() ? NONE : source.getSourceVersion();
     }
 
-    static OptionalLong findHighestSourceVersion(DocumentRow row) {
+    public static OptionalLong findHighestSourceVersion(DocumentRow row) {
         long sourceVersion = getSourceVersion(row, findNewestField(row));
         return sourceVersion == NONE ? OptionalLong.empty() : OptionalLong.of(sourceVersion);
     }
 
     /** Replaces the source of every field of {@code row}. */
-    static void setSources(DocumentRow.Builder row, Function<Field, SourceVersion> getSource) {
+    public static void setSources(DocumentRow.Builder row, Function<Field, SourceVersion> getSource) {
         row.clearSource().clearTitleSource().clearReadersSource().clearAttributesSource();
         SourceVersion textSource = getSource.apply(Field.TEXT);
         for (Field field : FIELDS) {
@@ -177,7 +177,7 @@ final class SourceOrder {
         }
     }
 
-    static SourceVersion getSource(DocumentRow row, Field field) {
+    public static SourceVersion getSource(DocumentRow row, Field field) {
         SourceVersion textSource = row.hasSource() ? row.getSource() : UNSET;
         return switch (field) {
             case TEXT -> textSource;

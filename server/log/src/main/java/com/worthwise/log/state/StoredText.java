@@ -3,8 +3,10 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowChange;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PutDocument;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one document in the text table: its page, and the literals of its delta. Either can be omitted. */
@@ -18,16 +20,34 @@ public record StoredText(
                 document.hasLiterals() ? document.getLiterals() : null);
     }
 
-    static StoredText fromPut(PutDocument put) {
+    public static StoredText fromPut(PutDocument put) {
         return put.hasDelta()
                 ? new StoredText(null, put.getDelta().getLiterals())
                 : new StoredText(put.getPageText(), null);
     }
 
     /** Returns true if this has every part of the text of {@code row} that was written after {@code version}. */
-    boolean isCompleteAfter(DocumentRow row, long version) {
+    public boolean isCompleteAfter(DocumentRow row, long version) {
         return (page != null || !Changes.hasPageAfter(row, version))
                 && (literals != null || !Changes.hasLiteralsAfter(row, version));
+    }
+
+    /** Returns this text with the values that {@code change} writes. */
+    public StoredText applyChange(RowChange change) {
+        return new StoredText(
+                change.hasPageText() ? change.getPageText() : page,
+                change.hasLiterals() ? change.getLiterals() : literals);
+    }
+
+    /** Returns this text of the document {@code key} with the values that {@code changes} write to it. */
+    public StoredText applyChanges(ByteString key, List<RowChange> changes) {
+        StoredText text = this;
+        for (RowChange change : changes) {
+            if (change.getKey().equals(key)) {
+                text = text.applyChange(change);
+            }
+        }
+        return text;
     }
 
     /** Sets the values that are present, and returns {@code change}. */

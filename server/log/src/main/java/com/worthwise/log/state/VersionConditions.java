@@ -8,13 +8,6 @@ import com.worthwise.protocol.message.WriteOperation;
 public final class VersionConditions {
     private VersionConditions() {}
 
-    /** False for a reopening, whose {@code if_version} identifies a deletion. */
-    public static boolean hasCondition(WriteOperation operation) {
-        return operation.hasRestore()
-                ? operation.getRestore().hasIfUnchangedSince()
-                : operation.hasIfVersion() && !operation.hasPutWorkspace();
-    }
-
     public static boolean matchesVersion(WriteOperation operation, DocumentRow row) {
         return row.hasHeader() && operation.getIfVersion() == row.getVersion();
     }

@@ -81,11 +81,6 @@ public final class VersionMap {
         }
     }
 
-    /** Makes {@link #isUnchangedSince} false for every row that was read before {@code appliedVersion}. */
-    synchronized void invalidateEarlierReads(long appliedVersion) {
-        recentChanges.resetVersions(appliedVersion);
-    }
-
     /** Returns true if a row of {@code key} that was read after {@code readVersion} had been applied is still current. */
     synchronized boolean isUnchangedSince(ByteString key, long readVersion) {
         return recentChanges.isUnchangedSince(key, readVersion);

@@ -25,7 +25,7 @@ public final class WorkspaceDeletions {
      * Returns the partition's version for the next deletion. It reopens the workspace, so it must not be the public version of an
      * earlier deletion. Each of those costs one skipped version, so a backup cannot exhaust the partition's versions.
      */
-    static long selectVersion(WorkspaceRow row, long lastVersion) {
+    public static long selectVersion(WorkspaceRow row, long lastVersion) {
         long version = lastVersion + 1;
         long distance = row.getRestoredDeletedVersion() - lastVersion;
         if (distance > 0 && distance <= (row.getAcknowledgedDeletedVersion() == 0 ? 1 : ASSUMED_RESERVED_COUNT)) {
@@ -45,12 +45,12 @@ public final class WorkspaceDeletions {
     }
 
     /** Returns the version that the request of the latest deletion returned, or 0. */
-    static long getAcknowledgedVersion(WorkspaceRow row) {
+    public static long getAcknowledgedVersion(WorkspaceRow row) {
         return row.getAcknowledgedDeletedVersion() != 0 ? row.getAcknowledgedDeletedVersion() : getPublicVersion(row);
     }
 
     /** Returns true if the workspace has had neither {@code deletion} nor a later one. */
-    static boolean hasMissed(WorkspaceRow row, DeleteWorkspace deletion) {
+    public static boolean hasMissed(WorkspaceRow row, DeleteWorkspace deletion) {
         boolean sameWithoutTime =
                 row.getDeletedTimeMillis() == 0 && getPublicVersion(row) == deletion.getExportedVersion();
         return row.getDeletedVersion() == 0
@@ -58,7 +58,7 @@ public final class WorkspaceDeletions {
     }
 
     /** Returns true if {@code deletion} differs from the workspace's, and both are from releases that stored no time. */
-    static boolean isOrderUnknown(WorkspaceRow row, DeleteWorkspace deletion) {
+    public static boolean isOrderUnknown(WorkspaceRow row, DeleteWorkspace deletion) {
         return row.getDeletedVersion() != 0
                 && row.getDeletedTimeMillis() == 0
                 && deletion.getTimeMillis() == 0
@@ -67,12 +67,12 @@ public final class WorkspaceDeletions {
     }
 
     /** Returns false if clients wrote to the workspace, and nothing shows that they began before a deletion that it missed. */
-    static boolean mayBeEmptied(WorkspaceRow row) {
+    public static boolean mayBeEmptied(WorkspaceRow row) {
         return row.getImported() || row.getDeletedTimeMillis() != 0 || row.getDocumentCount() == 0;
     }
 
     /** Returns true if {@code deletion} is from a backup, and replaces the one that a deleted workspace has. */
-    static boolean replacesDeletion(WorkspaceRow row, DeleteWorkspace deletion) {
+    public static boolean replacesDeletion(WorkspaceRow row, DeleteWorkspace deletion) {
         return deletion.getExportedVersion() != 0
                 && (hasMissed(row, deletion) || deletion.getExportedVersion() > getHighestPublicVersion(row));
     }
@@ -83,7 +83,7 @@ public final class WorkspaceDeletions {
      *
      * @param version the partition's version of the deletion
      */
-    static WorkspaceRow.Builder addIdentity(WorkspaceRow row, DeleteWorkspace deletion, long version) {
+    public static WorkspaceRow.Builder addIdentity(WorkspaceRow row, DeleteWorkspace deletion, long version) {
         long highestVersion = getHighestPublicVersion(row);
         WorkspaceRow.Builder result = row.toBuilder()
                 .clearAcknowledgedDeletedVersion()

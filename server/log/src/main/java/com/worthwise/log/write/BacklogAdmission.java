@@ -1,13 +1,8 @@
 package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.DocumentRow;
-import com.worthwise.log.message.RowHint;
-import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.Changes;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.evaluation.Decision;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.WorkspaceDeletions;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -24,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides, before an entry is proposed, which of its puts the backlog bounds refuse. Owned by the group's event loop.
  *
- * <p>Far from every bound a put costs one addition. Near one, the put is compared with the stored document and with the
- * unapplied operations, so that exactly the puts that add a chunk count and are refused.
+ * <p>Far from every bound a put costs one addition. Near one, the put is compared with the row that it
+ * replaces, so that exactly the puts that add a chunk count and are refused.
  */
 final class BacklogAdmission {
     /** The headroom below which chunks are counted exactly. */
@@ -55,7 +50,7 @@ final class BacklogAdmission {
     }
 
     /** Starts the admission of one entry. Release the result when the entry has applied or failed. */
-    Reservation openReservation(long nowMillis, long hintVersion) {
+    Reservation openReservation(long nowMillis) {
         long partitionChunkCount = tracker.getChunkCount();
         long version = state.getApplied().getAppliedVersion();
         long pacedBytes = 0;
@@ -66,12 +61,7 @@ final class BacklogAdmission {
         }
         long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
         Reservation reservation = new Reservation(
-                partitionChunkCount,
-                version,
-                pacedBytes,
-                tracker.listLaggingRanges(minVersion),
-                nowMillis,
-                hintVersion);
+                partitionChunkCount, version, pacedBytes, tracker.listLaggingRanges(minVersion), nowMillis);
         reservations.addLast(reservation);
         return reservation;
     }
@@ -88,26 +78,6 @@ final class BacklogAdmission {
                 UNUSED_CAPACITY_FACTOR * (limits.maxPartitionChunkCount() - partitionChunkCount));
     }
 
-    /** Returns true if {@code put} cannot change the text after {@code earlier}, an unapplied operation on its document. */
-    private static boolean preventsPut(
-            WriteOperation earlier, WriteOperation put, long storedVersion, WorkspaceRow workspace) {
-        if (earlier.hasRestore()
-                || (earlier.hasIfDeletedVersion()
-                        && earlier.getIfDeletedVersion() != WorkspaceDeletions.getPublicVersion(workspace))
-                || (earlier.hasMaxDeletedVersion() && earlier.getMaxDeletedVersion() < workspace.getDeletedVersion())) {
-            return false;
-        }
-        if (earlier.hasSourceVersion()) {
-            return !earlier.hasPatch()
-                    && !earlier.hasIfVersion()
-                    && put.hasSourceVersion()
-                    && put.getSourceVersion() <= earlier.getSourceVersion();
-        }
-        return put.hasIfVersion()
-                && put.getIfVersion() == storedVersion
-                && (!earlier.hasIfVersion() || earlier.getIfVersion() == storedVersion);
-    }
-
     /** The chunks that the admitted puts of one unapplied entry can add. */
     final class Reservation {
         private final long earlierChunkCount;
@@ -115,11 +85,8 @@ final class BacklogAdmission {
         private final long earlierPacedBytes;
         private final List<KeyRange> laggingRanges;
         private final long nowMillis;
-        private final long hintVersion;
         private final List<ShardBacklog> congestedShards;
         private final Map<ByteString, Long> chunkCountsByWorkspace = new HashMap<>();
-        private final Map<ByteString, ByteString> chunkListsByDocument = new HashMap<>();
-        private final Map<ByteString, WriteOperation> lastOperationsByDocument = new HashMap<>();
         private long chunkCount;
         private long pacedBytes;
         private int operationCount;
@@ -129,9 +96,7 @@ final class BacklogAdmission {
                 long earlierVersion,
                 long earlierPacedBytes,
                 List<KeyRange> laggingRanges,
-                long nowMillis,
-                long hintVersion) {
-            this.hintVersion = hintVersion;
+                long nowMillis) {
             this.earlierVersion = earlierVersion;
             this.earlierPacedBytes = earlierPacedBytes;
             this.nowMillis = nowMillis;
@@ -142,18 +107,18 @@ final class BacklogAdmission {
 
         /** Returns the refusal of {@code operation}, or null after counting it. It is {@code deferrable} if the gateway can send it again by itself. */
         @Nullable
-        Outcome admitOperation(WriteOperation operation, RowHint hint, boolean deferrable) {
+        Outcome admitOperation(WriteOperation operation, Decision decision, boolean deferrable) {
             if (operation.hasPut() && !fitsCongestionWindows(operation)) {
                 return Outcome.STORE_LAGGING;
             }
-            long operationBytes = BulkWindow.estimatePacedBytes(operation, hint);
+            long operationBytes = BulkWindow.estimatePacedBytes(operation, decision);
             if (operationBytes > 0
                     && deferrable
                     && !tracker.getBulkWindow()
                             .admitPut(operation, operationBytes, earlierPacedBytes + pacedBytes, nowMillis)) {
                 return Outcome.STORE_LAGGING;
             }
-            if (!reserveChunks(operation, hint)) {
+            if (operation.hasPut() && decision instanceof Decision.DocumentChange change && !reserveChunks(change)) {
                 return Outcome.BACKLOG_FULL;
             }
             operationCount++;
@@ -183,40 +148,26 @@ final class BacklogAdmission {
             return true;
         }
 
-        /** Returns false if {@code operation} is a put that adds a chunk to a full backlog. */
-        private boolean reserveChunks(WriteOperation operation, RowHint hint) {
-            if (!operation.hasPut() && !operation.hasDelete() && !operation.hasPatch()) {
-                return true;
-            }
-            ByteString chunkList = operation.getPut().getHeader().getChunkList();
+        /** Returns false if {@code change} adds a chunk to a full backlog. */
+        private boolean reserveChunks(Decision.DocumentChange change) {
+            ByteString chunkList = change.row().getHeader().getChunkList();
             long partitionChunkCount = earlierChunkCount + chunkCount;
             long workspaceLimit = computeWorkspaceLimit(partitionChunkCount);
             if (workspaceLimit - partitionChunkCount > EXACT_HEADROOM_CHUNK_COUNT && laggingRanges.isEmpty()) {
                 chunkCount += ChunkList.countChunks(chunkList);
                 return true;
             }
-            ByteString key = operation.getKey();
-            if (operation.hasPatch()) {
-                lastOperationsByDocument.put(key, operation);
-                return true;
-            }
-            ByteString workspaceKey = Keys.getWorkspaceKey(key);
-            long headroom = isLagging(key) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
-            long addedCount = ChunkList.countChunks(chunkList);
-            boolean conditional = operation.hasIfVersion() || operation.hasSourceVersion();
-            if ((addedCount > 0 || conditional) && headroom <= EXACT_HEADROOM_CHUNK_COUNT) {
-                addedCount = countAddedChunks(operation, hint, workspaceKey);
-                if (addedCount < 0) {
-                    return true;
-                }
-                if (addedCount > 0 && headroom <= 0) {
-                    return false;
-                }
+            ByteString workspaceKey = Keys.getWorkspaceKey(change.key());
+            long headroom = isLagging(change.key()) ? 0 : workspaceLimit - countWorkspaceChunks(workspaceKey);
+            long addedCount = headroom > EXACT_HEADROOM_CHUNK_COUNT
+                    ? ChunkList.countChunks(chunkList)
+                    : BacklogTracker.countAddedChunks(
+                            change.previous().getHeader().getChunkList(), chunkList);
+            if (addedCount > 0 && headroom <= 0) {
+                return false;
             }
             chunkCount += addedCount;
             chunkCountsByWorkspace.merge(workspaceKey, addedCount, Long::sum);
-            chunkListsByDocument.put(key, chunkList);
-            lastOperationsByDocument.put(key, operation);
             return true;
         }
 
@@ -234,33 +185,6 @@ final class BacklogAdmission {
                 count += reservation.chunkCountsByWorkspace.getOrDefault(workspaceKey, 0L);
             }
             return count;
-        }
-
-        /** Returns the chunks that {@code put} adds, or -1 if the state machine will leave the document unchanged. */
-        private int countAddedChunks(WriteOperation put, RowHint hint, ByteString workspaceKey) {
-            ByteString chunkList = put.getPut().getHeader().getChunkList();
-            WorkspaceRow workspace =
-                    LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(workspaceKey));
-            DocumentRow stored = Changes.hideIfDeleted(
-                    LogTables.decodeDocument(state.resolveHint(put.getKey(), hint, hintVersion)), workspace);
-            boolean superseded = put.hasSourceVersion()
-                    && stored.hasSource()
-                    && put.getSourceVersion() <= stored.getSource().getSourceVersion();
-            boolean mismatched = put.hasIfVersion() && put.getIfVersion() < stored.getVersion();
-            if (superseded || mismatched || Changes.isDeleted(workspace)) {
-                return -1;
-            }
-            for (Reservation reservation : reservations.reversed()) {
-                WriteOperation earlier = reservation.lastOperationsByDocument.get(put.getKey());
-                if (earlier != null && preventsPut(earlier, put, stored.getVersion(), workspace)) {
-                    return -1;
-                }
-                ByteString unapplied = reservation.chunkListsByDocument.get(put.getKey());
-                if (unapplied != null) {
-                    return BacklogTracker.countAddedChunks(unapplied, chunkList);
-                }
-            }
-            return BacklogTracker.countAddedChunks(stored.getHeader().getChunkList(), chunkList);
         }
     }
 }

@@ -1,8 +1,7 @@
 package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.message.RowHint;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.evaluation.Decision;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
@@ -72,23 +71,24 @@ final class BulkWindow {
     }
 
     /** Returns the work of {@code operation} if the window applies to it, and otherwise 0. */
-    static long estimatePacedBytes(WriteOperation operation, RowHint hint) {
+    static long estimatePacedBytes(WriteOperation operation, Decision decision) {
         if (!operation.hasPut()) {
             return 0;
         }
         long workBytes = HeapSizes.estimateBytes(operation)
                 + estimateChunkBytes(operation.getPut().getHeader());
-        return operation.getBulk() || workBytes > LIGHT_BYTES || !isEdit(operation, hint, workBytes) ? workBytes : 0;
+        return operation.getBulk() || workBytes > LIGHT_BYTES || !isEdit(operation, decision, workBytes)
+                ? workBytes
+                : 0;
     }
 
-    /** A hint without the stored row stands for an existing page. An outdated one only affects the pacing. */
-    private static boolean isEdit(WriteOperation put, RowHint hint, long workBytes) {
-        if (workBytes <= MAX_EDIT_BYTES || !hint.hasDocument()) {
+    private static boolean isEdit(WriteOperation put, Decision decision, long workBytes) {
+        if (workBytes <= MAX_EDIT_BYTES || !(decision instanceof Decision.DocumentChange change)) {
             return true;
         }
         ByteString chunkList = put.getPut().getHeader().getChunkList();
-        int addedCount = BacklogTracker.countAddedChunks(
-                LogTables.decodeDocument(hint.getDocument()).getHeader().getChunkList(), chunkList);
+        int addedCount =
+                BacklogTracker.countAddedChunks(change.previous().getHeader().getChunkList(), chunkList);
         return workBytes * addedCount <= MAX_EDIT_BYTES * ChunkList.countChunks(chunkList);
     }
 

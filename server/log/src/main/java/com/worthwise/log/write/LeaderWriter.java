@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.message.RowHint;
-import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.message.WriteOutcomes;
+import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.WriteQueue.QueuedWrite;
 import com.worthwise.protocol.KeyRanges;
@@ -16,8 +16,6 @@ import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
-import com.worthwise.protocol.message.WriteResult;
-import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
@@ -26,10 +24,10 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proposes the commands of one leadership of a partition. {@link #submitWrite}, {@link #submitReport}, {@link
@@ -37,8 +35,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write to an idle partition is proposed at once. Under load, entries are proposed at multiples of the linger on
  * the monotonic clock, so that the partitions of a node share their fsyncs.
+ *
+ * <p>An entry is evaluated against the rows that the earlier entries leave, so the evaluation waits until the group has appended or
+ * refused the previous proposal. An appended entry stays in the log for the rest of the term, even if its proposal times out. Every
+ * answer that describes rows waits until its own entry has applied, also if that changes nothing, so a deposed leader gives none.
  */
 public final class LeaderWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWriter.class);
     private static final int MAX_UNAPPLIED_ENTRY_COUNT = 8;
     private static final int SUMMARY_REPEAT_PERIOD = 10;
     /** A store replica repeats an unchanged report once a second. */
@@ -52,24 +55,30 @@ public final class LeaderWriter {
     private final Clock clock;
     private final LogClock logClock;
     private final WritePreparer preparer;
-    private final ConditionRecorder conditions;
     private final LingerPolicy linger;
     private final WriteQueue queue;
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
     private final BacklogAdmission admission;
-    private final GrownRows grownRows = new GrownRows();
+    private RowOverlay overlay;
     private volatile long backlogChunkCount;
     private boolean collectingReports;
     /** True if the queue's requests wait for reports or for an entry to apply, rather than for a timer. */
     private boolean blocked;
 
-    /** The requests of the next entry, while its conditions cannot be predicted. The queue waits behind them. */
-    private List<QueuedWrite> delayedWrites = List.of();
+    /** True until the group has appended or refused the last entry. */
+    private boolean appending;
 
+    /** True while the state after the appended entries is unknown. The next command that applies reveals it. */
+    private boolean paused;
+
+    private long pauseCount;
     private int unappliedEntryCount;
     private long unchangedSummaryCount;
     private long lastProposalNanos;
+
+    /** The answer to a request, which {@code response} gets when the request's entry has applied. */
+    private record PendingAnswer(CompletableFuture<WriteResponse> response, WriteResponse answer) {}
 
     public LeaderWriter(WriteContext context, RaftGroup group, PartitionState state, LogClock logClock) {
         this.context = context;
@@ -77,8 +86,8 @@ public final class LeaderWriter {
         this.state = state;
         this.logClock = logClock;
         clock = context.clock();
-        preparer = new WritePreparer(state);
-        conditions = new ConditionRecorder(state);
+        preparer = new WritePreparer(state, context.memory());
+        overlay = new RowOverlay(state);
         linger = new LingerPolicy(group.getEventLoop(), clock, context.limits().linger(), this::proposeQueuedWrites);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         statistics = new WriteStatistics(clock.getMonotonicMillis());
@@ -96,7 +105,8 @@ public final class LeaderWriter {
         request.getOperationsList().forEach(LeaderWriter::requireWellFormed);
         CompletableFuture<WriteResponse> response = new CompletableFuture<>();
 
-        long requestBytes = queue.reserveWrite(request, response, clock.getMonotonicMillis());
+        long requestBytes = queue.reserveWrite(
+                request, response, state.getApplied().getAppliedVersion(), clock.getMonotonicMillis());
         try {
             context.memory().reserveBytes(requestBytes, WriteQueue.isBulk(request), response);
         } catch (RpcException refusal) {
@@ -127,6 +137,9 @@ public final class LeaderWriter {
 
     /** Proposes a partition change. The result is the new descriptor, or the {@link RpcException} that rejects it. */
     public CompletableFuture<Object> proposeChange(ChangePartitionRequest request) {
+        if (request.hasSplitPartition()) {
+            pauseEvaluation();
+        }
         return proposeCommand(LogCommand.newBuilder().setChange(request), Object.class);
     }
 
@@ -157,24 +170,18 @@ public final class LeaderWriter {
         // A state copy lacks the summary, so an unchanged one is repeated.
         if (!summary.equals(state.getBacklogSummary())
                 || (summary.getShardsCount() > 0 && ++unchangedSummaryCount % SUMMARY_REPEAT_PERIOD == 0)) {
-            proposeCommand(LogCommand.newBuilder().setBacklog(summary), WriteResponse.class);
+            proposeCommand(LogCommand.newBuilder().setBacklog(summary), Boolean.class);
         } else if (unappliedEntryCount == 0
                 && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
-            proposeCommand(LogCommand.newBuilder(), WriteResponse.class);
+            proposeCommand(LogCommand.newBuilder(), Boolean.class);
         }
+        // No callback follows an entry that applies after its proposal has timed out.
+        resumeProposing();
     }
 
     /** Refuses the requests that have not been proposed. The group decides the outcome of the others. */
     public void close() {
         queue.close(group.createNotLeaderException());
-        failWrites(takeDelayedWrites(), group.createNotLeaderException());
-    }
-
-    static LogCommand.Builder createWriteCommand(long hintVersion) {
-        return LogCommand.newBuilder()
-                .setOrdersFields(true)
-                .setTracksLostSources(true)
-                .setHintVersion(hintVersion);
     }
 
     private void prepareAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
@@ -192,7 +199,6 @@ public final class LeaderWriter {
     }
 
     private void queueWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response) {
-        context.memory().chargeBytes(prepared.getHintBytes(), response);
         queue.addWrite(prepared, response, clock.getMonotonicMillis());
         if (queue.hasFullEntry()) {
             group.getEventLoop().execute(this::proposeQueuedWrites);
@@ -214,6 +220,7 @@ public final class LeaderWriter {
     }
 
     private void resumeProposing() {
+        overlay.evictEntries(queue.findMinReadVersion());
         if (blocked) {
             proposeQueuedWrites();
         }
@@ -221,182 +228,175 @@ public final class LeaderWriter {
 
     private void proposeQueuedWrites() {
         while (true) {
-            blocked = collectingReports || !delayedWrites.isEmpty() || unappliedEntryCount >= MAX_UNAPPLIED_ENTRY_COUNT;
-            List<QueuedWrite> writes = blocked ? List.of() : queue.takeEntry();
-            if (writes.isEmpty()) {
+            boolean ready = !collectingReports
+                    && !appending
+                    && !paused
+                    && unappliedEntryCount < MAX_UNAPPLIED_ENTRY_COUNT
+                    && !overlay.isFull();
+            blocked = !ready && queue.hasPreparedWrite();
+            if (!ready || !queue.hasPreparedWrite()) {
                 return;
             }
-            if ((unappliedEntryCount > 0 || conditions.hasExpiredProposal())
-                    && writes.stream().anyMatch(write -> write.prepared().hasCondition())) {
-                // The group appends or refuses each earlier proposal in a task that precedes this one.
-                delayedWrites = writes;
-                group.getEventLoop().execute(this::proposeDelayedWrites);
-            } else {
-                proposeEntry(writes);
+            evaluateEntry();
+        }
+    }
+
+    private void evaluateEntry() {
+        BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis());
+        WriteEntry entry = new WriteEntry(
+                overlay,
+                logClock.getLogTimeMillis(),
+                DiskAdmission.assessDisks(group, context.minFreeDiskBytes()),
+                reservation);
+        List<PendingAnswer> answers = new ArrayList<>();
+        long requestBytes = 0;
+        QueuedWrite write;
+        while ((write = queue.takeWrite(Math.max(requestBytes, entry.getSizeBytes()))) != null) {
+            requestBytes += write.sizeBytes();
+            try {
+                answers.add(new PendingAnswer(
+                        write.response(),
+                        entry.addWrite(write.prepared(), state.getApplied().partition())));
+            } catch (DiskException e) {
+                RpcException refusal =
+                        new RpcException(RpcStatus.UNAVAILABLE, "cannot read the rows of a write: " + e.getMessage());
+                reservation.release();
+                write.response().completeExceptionally(refusal);
+                failWrites(answers, refusal);
+                group.reportDiskFailure(e);
+                return;
             }
         }
-    }
-
-    private void proposeDelayedWrites() {
-        if (delayedWrites.isEmpty()) {
-            return;
-        }
-        conditions.startEntry();
-        if (conditions.hasExpiredProposal()) {
-            // Once this empty entry has applied, so has the expired one.
-            CompletableFuture<WriteResponse> barrier = proposeCommand(LogCommand.newBuilder(), WriteResponse.class);
-            conditions.finishEntry(barrier);
-            Futures.handleOnLoop(barrier, group.getEventLoop(), _ -> proposeDelayedWrites(), this::refuseDelayedWrites);
-            return;
-        }
-        proposeEntry(takeDelayedWrites());
-        resumeProposing();
-    }
-
-    private void refuseDelayedWrites(Throwable barrierFailure) {
-        RpcException cause = RpcException.fromFailure(barrierFailure);
-        failWrites(
-                takeDelayedWrites(),
-                cause.getStatus().isDefiniteRefusal()
-                        ? cause
-                        : new RpcException(
-                                RpcStatus.UNAVAILABLE, "an earlier entry has not committed: " + cause.getMessage()));
-        resumeProposing();
-    }
-
-    private List<QueuedWrite> takeDelayedWrites() {
-        List<QueuedWrite> writes = delayedWrites;
-        delayedWrites = List.of();
-        return writes;
-    }
-
-    private void proposeEntry(List<QueuedWrite> writes) {
-        long hintVersion = writes.stream()
-                .mapToLong(write -> write.prepared().hintVersion())
-                .min()
-                .orElseThrow();
-        BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis(), hintVersion);
-        LogCommand.Builder command = createWriteCommand(hintVersion);
-        // For each operation in order, its refusal, or null if it is in the command.
-        List<@Nullable Outcome> refusals = new ArrayList<>();
-        int deltaCount = 0;
-        DiskAdmission disks = DiskAdmission.assessDisks(group, context.minFreeDiskBytes());
-        conditions.startEntry();
-        try {
-            for (QueuedWrite write : writes) {
-                PreparedWrite prepared = write.prepared();
-                RowBudget budget = new RowBudget();
-                for (int index = 0; index < prepared.operations().size(); index++) {
-                    WriteOperation operation = prepared.operations().get(index);
-                    RowHint hint = prepared.hints().get(index);
-                    ByteString key = operation.getKey();
-                    int storedBytes = prepared.rowSizes().get(index);
-                    Outcome refusal = storedBytes == PreparedWrite.DEFERRED || !budget.hasCapacity(key)
-                            ? Outcome.DEFERRED
-                            : findRefusal(operation, hint, !prepared.sharesKeyWithNeighbor(index), disks, reservation);
-                    refusals.add(refusal);
-                    if (refusal == null) {
-                        budget.chargeRow(key, grownRows.estimateRowBytes(key, storedBytes));
-                        grownRows.recordOperation(operation);
-                        command.addOperations(operation.toByteString())
-                                .addHints(conditions.recordOperation(operation, hint, hintVersion));
-                        deltaCount += operation.getPut().hasDelta() ? 1 : 0;
-                    }
-                }
-            }
-        } catch (DiskException e) {
+        if (entry.getAdmittedCount() == 0) {
             reservation.release();
-            failWrites(writes, new RpcException(RpcStatus.UNAVAILABLE, "admission failed: " + e.getMessage()));
-            group.reportDiskFailure(e);
-            return;
+            sendAnswers(answers);
+        } else {
+            context.metrics().recordEntry(entry.getAdmittedCount(), entry.getDeltaCount());
+            proposeEntry(entry.createOutcomes(), answers, reservation);
         }
-        if (command.getOperationsCount() == 0) {
-            reservation.release();
-            completeWrites(writes, refusals, List.of(), reservation);
-            return;
-        }
-        context.metrics().recordEntry(command.getOperationsCount(), deltaCount);
+    }
+
+    private void proposeEntry(
+            WriteOutcomes.Builder outcomes, List<PendingAnswer> answers, BacklogAdmission.Reservation reservation) {
+        ByteString command = stampCommand(LogCommand.newBuilder())
+                .setLogTimeMillis(outcomes.getLogTimeMillis())
+                .setOutcomes(outcomes.setLeaderAppliedVersion(state.getApplied().getAppliedVersion()))
+                .build()
+                .toByteString();
         unappliedEntryCount++;
-        CompletableFuture<WriteResponse> proposal = proposeCommand(command, WriteResponse.class);
-        conditions.finishEntry(proposal);
+        appending = true;
+        CompletableFuture<Boolean> proposal = group.proposeCommand(command, Boolean.class);
         // Not a task of the loop, which discards its tasks when the replica closes.
         proposal.whenComplete((applied, failure) -> {
-            if (failure == null) {
+            if (failure != null) {
+                failWrites(answers, RpcException.fromFailure(failure));
+            } else if (applied) {
                 // The tracker has just counted these chunks, and no admission may count them twice.
                 reservation.release();
-                completeWrites(writes, refusals, applied.getResultsList(), reservation);
+                sendAnswers(answers);
             } else {
-                failWrites(writes, RpcException.fromFailure(failure));
+                failWrites(
+                        answers,
+                        new RpcException(
+                                RpcStatus.UNAVAILABLE, "the write was evaluated against an entry that did not apply"));
             }
         });
-        Futures.handleOnLoop(
-                proposal, group.getEventLoop(), _ -> finishEntry(reservation), _ -> finishEntry(reservation));
+        // The group appends or refuses the proposal in a task that precedes this one.
+        group.getEventLoop().execute(() -> finishAppend(command, proposal, reservation));
     }
 
-    private void finishEntry(BacklogAdmission.Reservation reservation) {
-        reservation.release();
-        unappliedEntryCount--;
-        conditions.removeFinishedEntries();
+    private void finishAppend(
+            ByteString command, CompletableFuture<Boolean> proposal, BacklogAdmission.Reservation reservation) {
+        appending = false;
+        if (proposal.isCompletedExceptionally() && isDefiniteRefusal(proposal.exceptionNow())) {
+            finishEntry(reservation, true);
+            return;
+        }
+        overlay.addEntry(LogTables.parseMessage(LogCommand.parser(), command).getOutcomes());
+        Futures.handleOnLoop(
+                proposal,
+                group.getEventLoop(),
+                applied -> finishEntry(reservation, applied),
+                failure -> finishEntry(reservation, !isDefiniteRefusal(failure)));
         resumeProposing();
     }
 
-    private @Nullable Outcome findRefusal(
-            WriteOperation operation,
-            RowHint hint,
-            boolean deferrable,
-            DiskAdmission disks,
-            BacklogAdmission.Reservation reservation) {
-        // The state machine checks the range again, because a split can be ordered before this entry.
-        if (!KeyRanges.containsKey(state.getApplied().partition().getRange(), operation.getKey())) {
-            return Outcome.MOVED;
+    private void finishEntry(BacklogAdmission.Reservation reservation, boolean overlayValid) {
+        reservation.release();
+        unappliedEntryCount--;
+        if (!overlayValid && !paused && !queue.isClosed()) {
+            LOGGER.warn(
+                    "an entry did not apply, so the leader discards its overlay: partitionId={}", group.getGroupId());
+            pauseEvaluation();
+            proposeCommand(LogCommand.newBuilder(), Boolean.class);
         }
-        if (!disks.admitsOperation(operation)) {
-            return Outcome.DISK_FULL;
-        }
-        return reservation.admitOperation(operation, hint, deferrable);
+        resumeProposing();
     }
 
+    /** Proposes a command without writes. */
     private <R> CompletableFuture<R> proposeCommand(LogCommand.Builder command, Class<R> resultType) {
+        CompletableFuture<R> proposal =
+                group.proposeCommand(stampCommand(command).build().toByteString(), resultType);
+        if (paused) {
+            long currentPauseCount = pauseCount;
+            Futures.handleOnLoop(
+                    proposal, group.getEventLoop(), _ -> finishPause(currentPauseCount), this::refusePausedWrites);
+        }
+        return proposal;
+    }
+
+    private void pauseEvaluation() {
+        paused = true;
+        pauseCount++;
+    }
+
+    /** A command that was proposed at {@code expectedPauseCount} has applied, and so has every entry before it that ever will. */
+    private void finishPause(long expectedPauseCount) {
+        if (paused && pauseCount == expectedPauseCount) {
+            paused = false;
+            overlay = new RowOverlay(state);
+            resumeProposing();
+        }
+    }
+
+    /** The pause lasts until a later tick applies, which the queued requests do not wait for. */
+    private void refusePausedWrites(Throwable failure) {
+        RpcException cause = RpcException.fromFailure(failure);
+        RpcException refusal = isDefiniteRefusal(cause)
+                ? cause
+                : new RpcException(RpcStatus.UNAVAILABLE, "an earlier entry has not committed: " + cause.getMessage());
+        QueuedWrite write;
+        while (paused && (write = queue.takeWrite(0)) != null) {
+            write.response().completeExceptionally(refusal);
+        }
+    }
+
+    private LogCommand.Builder stampCommand(LogCommand.Builder command) {
         lastProposalNanos = clock.getMonotonicNanos();
-        command.setLogTimeMillis(logClock.getLogTimeMillis())
+        return command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())
                 .setWallClockOffsetMillis(logClock.getWallClockOffsetMillis())
                 .setNearBacklogBound(admission.isNearBound());
-        return group.proposeCommand(command.build().toByteString(), resultType);
     }
 
-    private void completeWrites(
-            List<QueuedWrite> writes,
-            List<@Nullable Outcome> refusals,
-            List<WriteResult> results,
-            BacklogAdmission.Reservation reservation) {
-        AppliedState applied = state.getApplied();
-        Iterator<@Nullable Outcome> nextRefusal = refusals.iterator();
-        Iterator<WriteResult> nextResult = results.iterator();
-        for (QueuedWrite write : writes) {
-            WriteResponse.Builder response = WriteResponse.newBuilder();
-            for (int index = 0; index < write.prepared().operations().size(); index++) {
-                Outcome refusal = nextRefusal.next();
-                WriteResult result = refusal == null
-                        ? nextResult.next()
-                        : WriteResult.newBuilder().setOutcome(refusal).build();
-                response.addResults(result);
-                context.metrics().recordOutcome(result.getOutcome());
-                if (result.getOutcome() == Outcome.MOVED) {
-                    response.setPartition(applied.partition());
-                } else if (result.getOutcome() == Outcome.STORE_LAGGING && response.getLaggingRangesCount() == 0) {
-                    response.addAllLaggingRanges(reservation.listCongestedRanges());
-                }
-            }
-            write.response().complete(response.build());
+    private void sendAnswers(List<PendingAnswer> answers) {
+        for (PendingAnswer pending : answers) {
+            pending.answer()
+                    .getResultsList()
+                    .forEach(result -> context.metrics().recordOutcome(result.getOutcome()));
+            pending.response().complete(pending.answer());
         }
     }
 
-    private static void failWrites(List<QueuedWrite> writes, RpcException failure) {
-        writes.forEach(write -> write.response().completeExceptionally(failure));
+    private static void failWrites(List<PendingAnswer> answers, RpcException failure) {
+        answers.forEach(pending -> pending.response().completeExceptionally(failure));
     }
 
-    /** An operation that the state machine cannot evaluate would halt every replica, so it never enters the log. */
+    private static boolean isDefiniteRefusal(Throwable failure) {
+        return RpcException.fromFailure(failure).getStatus().isDefiniteRefusal();
+    }
+
+    /** An operation that cannot be evaluated would halt the leader's event loop. */
     private static void requireWellFormed(WriteOperation operation) {
         ByteString key = operation.getKey();
         boolean wellFormed;

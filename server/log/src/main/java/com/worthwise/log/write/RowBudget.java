@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the stored rows that the operations of one request change. Every replica rewrites a whole row for each operation, and
+ * Bounds the stored rows that the operations of one request change. The log entry has a whole row for each operation, and
  * the stores fetch it, however small the operation is. A refusal is final for its workspace, so a document's operations keep
  * their order. Not thread-safe.
  */
 final class RowBudget {
-    static final long MAX_REQUEST_BYTES = 16 << 20;
+    static final long MAX_REQUEST_BYTES = 4 << 20;
 
     /** It leaves capacity for the other workspaces of the request. */
     private static final long MAX_WORKSPACE_BYTES = MAX_REQUEST_BYTES / 2;

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Replaces the plain text of puts by a delta or a compressed page, before they enter the log. Thread-safe. It reads the
- * applied rows without ordering, so the state machine checks the base of each delta again.
+ * applied rows without ordering, so the evaluation checks the base of each delta again.
  */
 final class TextEncoder {
     private final PartitionState state;

@@ -10,6 +10,8 @@ public final class WriteMemory {
     /** Bulk requests are refused first, so that they leave capacity for single writes. */
     private static final double BULK_SHARE = 0.75;
 
+    private static final double SPARE_SHARE = 0.5;
+
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
@@ -27,6 +29,15 @@ public final class WriteMemory {
                             + maxBytes);
         }
         chargeBytes(requestBytes, response);
+    }
+
+    /** Like {@link #chargeBytes}, for data that can be read again. Returns false, and charges nothing, if memory is scarce. */
+    boolean tryChargeSpareBytes(long byteCount, CompletableFuture<?> response) {
+        boolean fits = usedBytes.get() + byteCount <= SPARE_SHARE * maxBytes;
+        if (fits) {
+            chargeBytes(byteCount, response);
+        }
+        return fits;
     }
 
     /** Charges {@code byteCount} more for an accepted request, until {@code response} completes. */

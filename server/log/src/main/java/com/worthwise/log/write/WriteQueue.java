@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class WriteQueue {
     private static final long MAX_AGE_MILLIS = 2000;
     private static final int MAX_ENTRY_BYTES = 1 << 20;
-
-    private static final PreparedWrite UNPREPARED = new PreparedWrite(List.of(), List.of(), 0, List.of());
 
     private final long maxBytes;
     private final Deque<QueuedWrite> writes = new ArrayDeque<>();
@@ -42,11 +41,15 @@ final class WriteQueue {
     }
 
     /** Counts a request against the bounds until {@link #addWrite} or {@link #releaseReservation}, and returns its size. */
-    long reserveWrite(WriteRequest request, CompletableFuture<WriteResponse> response, long nowMillis) {
+    long reserveWrite(
+            WriteRequest request, CompletableFuture<WriteResponse> response, long appliedVersion, long nowMillis) {
         long requestBytes = estimateHeapBytes(request.getOperationsList());
         synchronized (this) {
             requireCapacity(request, nowMillis);
-            reservedWrites.put(response, new QueuedWrite(UNPREPARED, response, requestBytes, nowMillis));
+            reservedWrites.put(
+                    response,
+                    new QueuedWrite(
+                            new PreparedWrite(List.of(), Map.of(), appliedVersion), response, requestBytes, nowMillis));
             reservedBytes += requestBytes;
         }
         return requestBytes;
@@ -59,10 +62,14 @@ final class WriteQueue {
 
     /** Replaces the reservation of {@code response} by {@code prepared}. It throws a definite refusal after {@link #close}. */
     void addWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response, long nowMillis) {
+        long requestBytes = 0;
+        long rowBytes = 0;
+        for (PreparedWrite.Operation operation : prepared.operations()) {
+            requestBytes += HeapSizes.estimateBytes(operation.request());
+            rowBytes += operation.rowBytes();
+        }
         // A request that exhausts its row budget fills an entry.
-        long requestBytes = Math.max(
-                estimateHeapBytes(prepared.operations()) + prepared.getHintBytes(),
-                prepared.sumRowBytes() * MAX_ENTRY_BYTES / RowBudget.MAX_REQUEST_BYTES);
+        requestBytes += rowBytes * MAX_ENTRY_BYTES / RowBudget.MAX_REQUEST_BYTES;
         synchronized (this) {
             if (closeReason != null) {
                 throw closeReason;
@@ -77,18 +84,34 @@ final class WriteQueue {
         return request.getOperationsCount() > 0 && request.getOperations(0).getBulk();
     }
 
-    /** Removes the requests of the next entry. */
-    synchronized List<QueuedWrite> takeEntry() {
-        List<QueuedWrite> entry = new ArrayList<>();
-        long entryBytes = 0;
-        while (!writes.isEmpty()
-                && (entry.isEmpty() || entryBytes + writes.getFirst().sizeBytes() <= MAX_ENTRY_BYTES)) {
-            entryBytes += writes.getFirst().sizeBytes();
-            entry.add(writes.removeFirst());
+    /** Removes the oldest prepared request. Returns null if there is none, or if it does not fit an entry that has {@code entryBytes}. */
+    synchronized @Nullable QueuedWrite takeWrite(long entryBytes) {
+        QueuedWrite write = writes.peekFirst();
+        if (write == null || (entryBytes > 0 && entryBytes + write.sizeBytes() > MAX_ENTRY_BYTES)) {
+            return null;
         }
-        sizeBytes -= entryBytes;
+        sizeBytes -= write.sizeBytes();
+        return writes.removeFirst();
+    }
 
-        return entry;
+    /** Returns a version that was applied before any row of the waiting requests was read. */
+    synchronized long findMinReadVersion() {
+        // Requests are reserved in about the order of their versions. A result that is too high only costs a read.
+        long minVersion = reservedWrites.isEmpty()
+                ? Long.MAX_VALUE
+                : reservedWrites.firstEntry().getValue().prepared().readVersion();
+        for (QueuedWrite write : writes) {
+            minVersion = Math.min(minVersion, write.prepared().readVersion());
+        }
+        return minVersion;
+    }
+
+    synchronized boolean hasPreparedWrite() {
+        return !writes.isEmpty();
+    }
+
+    synchronized boolean isClosed() {
+        return closeReason != null;
     }
 
     /** Returns true if the queued requests fill an entry, so that lingering gains nothing. */

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -17,14 +21,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Damages a flushed row on every log replica after a crash, so that later entries are replayed against its replacement. */
+/** Damages a flushed row on every log replica after a crash, and in some tests also an entry of every write-ahead log. */
 class DamagedRowReplaySimulationTest {
     private static final String FLUSHED_TITLE = "flushed title";
+    private static final String LOST_TITLE = "lost title";
     private static final List<String> FEW_READERS = List.of("ann");
 
-    /** A row with these readers is too large for a hint. */
     private static final List<String> MANY_READERS =
             IntStream.range(0, 500).mapToObj("user:%050d"::formatted).toList();
 
@@ -37,7 +40,7 @@ class DamagedRowReplaySimulationTest {
     private long lastVersion;
 
     @Test
-    void patchWithoutAHintIsReplayedOnTheRowOfATextStore() {
+    void patchOfALargeRowIsReplayed() {
         putAndFlushPage(MANY_READERS);
         workspace.patchDocument("page", Map.of("title", "new title")).requireSuccess();
 
@@ -50,21 +53,17 @@ class DamagedRowReplaySimulationTest {
     }
 
     @Test
-    void hintOfARefusedWriteRestoresTheSourceVersions() {
-        workspace
-                .putDocument("large", Map.of("text", "large text", "title", FLUSHED_TITLE, "readers", MANY_READERS))
-                .requireSuccess();
+    void refusedWriteStaysRefusedAfterTheSourceVersionsAreLost() {
         putAndFlushPage(FEW_READERS);
-        // The replay of this entry finds the damage, so no replica applies the next one first.
-        workspace.patchDocument("large", Map.of("title", "new title")).requireSuccess();
         workspace
                 .patchDocument("page", Map.of("title", "old title", "source_version", 4))
                 .requireStatus(409);
 
         crashWithDamagedPage();
 
+        assertAllReplicasFoundTheDamage();
         assertOriginalOutcomes();
-        patchWithSourceVersion();
+        assertPageField("title", FLUSHED_TITLE);
     }
 
     @Test
@@ -79,14 +78,15 @@ class DamagedRowReplaySimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only the damaged row had the source versions that decided the patch")
-    void versionedPatchWithoutAHintAffectsOnlyItsPage() {
+    void versionedPatchOfALargeRowAffectsOnlyItsPage() {
         putAndFlushPage(MANY_READERS);
         patchWithSourceVersion();
 
         crashWithDamagedPage();
 
         assertOriginalOutcomes();
+        assertPageField("title", "new title");
+        assertPageField("source_version", "6");
     }
 
     @Test
@@ -101,7 +101,6 @@ class DamagedRowReplaySimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only the damaged row had the readers, because the leader read it before the delete")
     void putInOneBatchWithTheDeleteOfALostRowKeepsTheReaders() {
         putAndFlushPage(MANY_READERS);
         List<Map<String, Object>> operations = List.of(
@@ -125,13 +124,15 @@ class DamagedRowReplaySimulationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void unknownOutcomeWaitsForARecoveryThatReusesNoVersion(boolean crashesAfterRecovery) {
+    void damagedEntryWaitsForARecoveryThatReusesNoVersion(boolean crashesAfterRecovery) {
         putAndFlushPage(MANY_READERS);
+        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
         long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
+        putLostPage();
         patchWithSourceVersion();
 
         crashWithDamagedPage();
-        otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "documentId=page");
+        otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
         restartLogNodes();
         otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
 
@@ -151,9 +152,10 @@ class DamagedRowReplaySimulationTest {
                 .putDocument("edited", Map.of("text", text, "title", FLUSHED_TITLE))
                 .requireSuccess();
         putAndFlushPage(MANY_READERS);
-        // The replay of this entry finds the damage. The hint of the edit then restores its row, but not its base text.
-        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
+        // The entry of the edit has its row, but not its base text.
         workspace.putText("edited", text + "edit");
+        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
+        putLostPage();
         patchWithSourceVersion();
         crashWithDamagedPage();
         otherWorkspace.getDocument("kept").requireProblem(503, "unavailable", "--accept-data-loss");
@@ -183,7 +185,9 @@ class DamagedRowReplaySimulationTest {
     /** Returns false if the recovery finished before any log node reached its {@code operationCount}-th disk operation. */
     private boolean recoverWithCrash(int operationCount) {
         putAndFlushPage(MANY_READERS);
+        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
         long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
+        putLostPage();
         patchWithSourceVersion();
         crashWithDamagedPage();
 
@@ -216,6 +220,8 @@ class DamagedRowReplaySimulationTest {
         cluster.waitFor(Duration.ofSeconds(30));
         cluster.getOperator().waitUntilHealthy();
 
+        assertPageField("title", "new title");
+        assertReadersAreKept();
         assertThat(readOtherVersion("earlier")).isEqualTo(earlierVersion);
         assertThat(readOtherVersion("kept")).isGreaterThan(lastVersion);
         otherWorkspace.getDocument("deleted").requireStatus(404);
@@ -229,13 +235,12 @@ class DamagedRowReplaySimulationTest {
     void rowIsRestoredFromTheTextReplicasOfAnUnflushedSplit() {
         IntStream.range(0, 20).forEach(index -> workspace.putText("d" + index, "text " + index));
         putAndFlushPage(MANY_READERS);
-        // The replay of this entry finds the damage, so no replica applies the split first.
-        workspace.deleteDocument("page", "If-Match", "\"1\"").requireStatus(412);
         api.splitShard("text");
         cluster.waitFor(Duration.ofSeconds(15));
 
         crashWithDamagedPage();
 
+        assertAllReplicasFoundTheDamage();
         assertPageField("text", "page text");
         workspace.verifyStores();
     }
@@ -280,8 +285,38 @@ class DamagedRowReplaySimulationTest {
         lastVersion = otherWorkspace.putText("kept", "kept text");
         api.waitUntilSettled();
         logNodes.forEach(cluster::killNode);
-        logNodes.forEach(node -> getDisk(node).corruptRows(findDatabasePath(), selector));
+        for (String node : logNodes) {
+            assertThat(new String(getDisk(node).readPath(findDatabasePath()), StandardCharsets.ISO_8859_1))
+                    .contains(FLUSHED_TITLE);
+            getDisk(node).corruptRows(findDatabasePath(), selector);
+            damageLostPageEntry(node);
+        }
         startLogNodes();
+    }
+
+    /** {@link #crashWithDamagedPage} damages the entry of this write. */
+    private void putLostPage() {
+        otherWorkspace
+                .putDocument("lost", Map.of("text", "lost text", "title", LOST_TITLE))
+                .requireSuccess();
+    }
+
+    private void damageLostPageEntry(String node) {
+        SimulatedNode process = api.simulation.startNode(SimulatedCluster.getAddress(node), Settings.DEFAULTS);
+        for (String name : process.getDisk().listDirectory("raft/wal")) {
+            String path = "raft/wal/" + name;
+            int offset = new String(getDisk(node).readPath(path), StandardCharsets.ISO_8859_1).indexOf(LOST_TITLE);
+            if (offset >= 0) {
+                try (DiskFile file = process.getDisk().openFile(path)) {
+                    file.write(offset, ByteBuffer.allocate(1));
+                    file.sync();
+                }
+            }
+        }
+        process.kill();
+    }
+
+    private void assertAllReplicasFoundTheDamage() {
         assertThat(cluster.sumCounter("worthwise.raft.corruptions")).isEqualTo(logNodes.size());
     }
 

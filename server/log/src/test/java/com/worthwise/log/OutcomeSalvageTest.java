@@ -5,170 +5,155 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.message.RowHint;
-import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.Changes;
-import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
-import com.worthwise.log.write.ConditionRecorder;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.protocol.message.WriteResponse;
-import com.worthwise.protocol.message.WriteResult;
-import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that has lost an entry applies the later ones in a forced recovery. */
-final class SalvagedWritesTest {
+final class OutcomeSalvageTest {
     private static final ByteString KEY = Operations.createKey(0, "page");
     private static final ByteString OTHER_KEY = Operations.createKey(0, "other");
     private static final String LONG_TEXT = "a".repeat(100) + " " + "b".repeat(100) + " " + "c".repeat(100);
 
     private final TestReplica original = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
     private final TestReplica recovered = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
-    private final ConditionRecorder conditions = new ConditionRecorder(original.state);
-
-    private record Proposal(PreparedWrite write, CompletableFuture<Boolean> applied) {}
 
     static IntStream listSeeds() {
         return IntStream.range(0, 100);
     }
 
-    /** With a concurrency of 1, each conditional write that applied must also pass its condition again. */
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void refusedConditionalWritesNeverApply(int seed) {
+    void changedDocumentsEqualTheOriginalsUnlessTheirTextIsLost(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        int concurrency = 1 + seed % 5;
-        int gapStart = random.nextInt(10);
-        int gapEnd = gapStart + random.nextInt(3);
-        List<PreparedWrite> prepared = new ArrayList<>();
-        List<Proposal> proposals = new ArrayList<>();
-        for (int index = 0; index < 60; ) {
-            int step = random.nextInt(3);
-            if (step == 0 && prepared.size() + proposals.size() < concurrency) {
-                prepared.add(original.prepareWrite(IntStream.rangeClosed(0, random.nextInt(Math.min(2, concurrency)))
-                        .mapToObj(_ -> createRandomOperation(random))
-                        .toList()));
-            } else if (step == 1 && !prepared.isEmpty()) {
-                CompletableFuture<Boolean> applied = new CompletableFuture<>();
-                proposals.add(
-                        new Proposal(proposeWrite(prepared.remove(random.nextInt(prepared.size())), applied), applied));
-            } else if (step == 2 && !proposals.isEmpty()) {
-                Proposal proposal = proposals.removeFirst();
-                List<WriteResult> results = original.applyWrite(proposal.write());
-                proposal.applied().complete(true);
-                if (index < gapStart) {
-                    recovered.applyWrite(proposal.write());
-                } else if (index == gapEnd) {
-                    applyCommand(LogCommand.newBuilder().setSkipVersions(true));
-                } else if (index > gapEnd) {
-                    checkSalvagedOutcomes(proposal.write(), results, concurrency == 1);
-                }
-                index++;
+        RandomOperations operations = new RandomOperations(random, true);
+        skipVersions();
+        for (int index = 0; index < 80; index++) {
+            List<ByteString> keys = RandomOperations.listDocumentKeys();
+            List<DocumentRow> originalRows =
+                    keys.stream().map(key -> readRow(original, key)).toList();
+            List<DocumentRow> recoveredRows =
+                    keys.stream().map(key -> readRow(recovered, key)).toList();
+            PreparedWrite write = original.prepareWrite(operations.createRequest(original));
+            if (random.nextInt(10) == 0) {
+                original.applyWrite(write);
+                continue;
+            }
+            salvagePreparedWrite(write);
+            for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+                checkDocument(keys.get(keyIndex), originalRows.get(keyIndex), recoveredRows.get(keyIndex));
             }
         }
     }
 
-    private void checkSalvagedOutcomes(PreparedWrite write, List<WriteResult> results, boolean isSerial) {
-        DocumentRow before = readRow();
-        WriteResponse response = applySalvagedWrite(write);
-        for (int index = 0; index < results.size(); index++) {
-            WriteOperation operation = write.operations().get(index);
-            Outcome expected = results.get(index).getOutcome();
-            if (expected == Outcome.VERSION_MISMATCH) {
-                assertThat(write.hints().get(index).getConditionHolds()).isFalse();
-            } else if (isSerial && expected == Outcome.APPLIED && !operation.hasPutWorkspace()) {
-                assertThat(response.getResults(index).getOutcome()).isNotEqualTo(Outcome.VERSION_MISMATCH);
-            }
+    private void checkDocument(ByteString key, DocumentRow originalBefore, DocumentRow recoveredBefore) {
+        DocumentRow expected = readRow(original, key);
+        DocumentRow actual = readRow(recovered, key);
+        boolean hadEqualText = originalBefore
+                .getHeader()
+                .getChunkList()
+                .equals(recoveredBefore.getHeader().getChunkList());
+        if (expected.equals(originalBefore)) {
+            // The entry can repeat a lost deletion of the workspace.
+            assertThat(actual).isIn(recoveredBefore, DocumentRow.getDefaultInstance());
+        } else if (actual.getHeader().equals(expected.getHeader())) {
+            assertThat(actual.getReaders()).isEqualTo(expected.getReaders());
+        } else {
+            assertThat(expected.hasHeader()).isTrue();
+            assertThat(expected.hasDelta() || expected.getTextVersion() == originalBefore.getTextVersion())
+                    .isTrue();
+            assertThat(hadEqualText && actual.hasHeader()).isFalse();
+            assertThat(actual.getReaders().getValuesList())
+                    .isSubsetOf(expected.getReaders().getValuesList());
         }
-        // A hint can repeat a deletion of the workspace that was lost or dropped.
-        if (readWorkspace(original).getDeletedVersion() == 0
-                && results.stream().allMatch(result -> result.getOutcome() == Outcome.VERSION_MISMATCH)) {
-            assertThat(readRow().getHeader()).isEqualTo(before.getHeader());
-            assertThat(readRow().getReaders().getValuesList())
-                    .isSubsetOf(before.getReaders().getValuesList());
+        if (actual.hasHeader()) {
+            Change document = recovered.read(reader -> reader.readChange(key, actual, true));
+            assertThat(DocumentText.fromChange(document).matchesChunkHashes()).isTrue();
         }
-        if (readWorkspace(original).getDeletedVersion() == 0) {
-            assertThat(readWorkspace(recovered).getDeletedVersion()).isZero();
+        ByteString workspaceKey = Keys.getWorkspaceKey(key);
+        if (original.read(reader -> reader.readWorkspace(workspaceKey)).getDeletedVersion() == 0) {
+            assertThat(recovered
+                            .read(reader -> reader.readWorkspace(workspaceKey))
+                            .getDeletedVersion())
+                    .isZero();
         }
-    }
-
-    private WriteOperation createRandomOperation(SplittableRandom random) {
-        WorkspaceRow workspace = readWorkspace(original);
-        if (Changes.isDeleted(workspace)) {
-            return Operations.createReopening(0, workspace.getDeletedVersion());
-        }
-        long version = Math.max(1, original.getAppliedVersion() - random.nextInt(3));
-        WriteOperation edit = createPlainPut(LONG_TEXT + " " + random.nextInt());
-        return switch (random.nextInt(14)) {
-            case 0 -> Operations.createPut(OTHER_KEY, "text");
-            case 1 -> Operations.createPut(Operations.createKey(1, "page"), "text");
-            case 2, 3 ->
-                createReadersPatch(IntStream.range(0, 200)
-                        .mapToObj(index -> "r".repeat(100) + index)
-                        .toArray(String[]::new));
-            case 4 -> addIfVersion(Operations.createWorkspaceDeletion(0), version);
-            case 5 -> addIfVersion(Operations.createDelete(KEY), version);
-            case 6 -> addIfVersion(createReadersPatch("alice"), version);
-            case 7 -> addIfVersion(edit, version);
-            case 8 ->
-                Operations.createDelete(KEY).toBuilder()
-                        .setRestore(Restore.newBuilder().setIfUnchangedSince(version))
-                        .build();
-            default -> edit;
-        };
-    }
-
-    private static WorkspaceRow readWorkspace(TestReplica replica) {
-        return LogTables.parseMessage(
-                WorkspaceRow.parser(), replica.state.readStoredWorkspace(Keys.getWorkspaceKey(KEY)));
-    }
-
-    @Test
-    void conditionIsUnknownWhileAnExpiredProposalCanApply() {
-        long version = original.write(Operations.createPut(KEY, "text")).getVersion();
-        PreparedWrite edit = original.prepareWrite(List.of(Operations.createPut(KEY, "edit")));
-        PreparedWrite deletion =
-                original.prepareWrite(List.of(addIfVersion(Operations.createWorkspaceDeletion(0), version)));
-        CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
-
-        proposeWrite(edit, CompletableFuture.failedFuture(new IllegalStateException("expired")));
-
-        assertThat(proposeWrite(deletion, applied).hints().getFirst().hasConditionHolds())
-                .isFalse();
-        assertThat(proposeWrite(deletion, applied).hints().getFirst().getConditionHolds())
-                .isTrue();
-    }
-
-    @Test
-    void deleteWithAnUnknownOutcomeOnlyRemovesTheReaders() {
-        salvageDeleteAfterARefusedWrite(CompletableFuture.failedFuture(new IllegalStateException("expired")));
-
-        assertThat(readText()).isEqualTo("text");
-        assertThat(readRow().getReaders().getValuesList()).isEmpty();
     }
 
     @Test
     void conditionalDeleteAfterAConcurrentRefusedWriteIsKept() {
-        salvageDeleteAfterARefusedWrite(CompletableFuture.completedFuture(true));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        long version = salvageWrite(Operations.createPut(KEY, "text"));
+
+        salvageWrite(
+                addIfVersion(Operations.createPut(KEY, "refused"), version - 1),
+                addIfVersion(Operations.createDelete(KEY), version));
 
         assertThat(readRow().hasHeader()).isFalse();
+    }
+
+    @Test
+    void patchThatRacedWithAnIntactPutAddsItsReaders() {
+        writeBeforeTheGap(Operations.createPut(KEY, "text"), createReadersPatch("alice"));
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        PreparedWrite patch = original.prepareWrite(List.of(createReadersPatch("alice", "bob")));
+
+        salvageWrite(Operations.createPut(KEY, "edited"));
+        salvagePreparedWrite(patch);
+
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("alice", "bob");
+    }
+
+    @Test
+    void lostWritesApplyWhenTheirSourceSendsThemAgain() {
+        WriteOperation put =
+                Operations.createPut(KEY, "new").toBuilder().setSourceVersion(2).build();
+        WriteOperation patch =
+                createReadersPatch("bob").toBuilder().setSourceVersion(3).build();
+        writeBeforeTheGap(Operations.createPut(KEY, "old"));
+        loseWrite(put);
+        salvageWrite(patch);
+
+        recovered.write(List.of(put, patch));
+
+        assertThat(readText()).isEqualTo("new");
+        assertThat(readRow().getReaders().getValuesList()).containsExactly("bob");
+    }
+
+    @Test
+    void retryOfASalvagedWriteReturnsItsNewVersion() {
+        WriteOperation put = Operations.createPut(KEY, "text").toBuilder()
+                .setSourceVersion(2)
+                .build();
+        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
+        salvageWrite(put);
+        long version = readRow().getVersion();
+        salvageWrite(Operations.createPatch(KEY, "title"));
+
+        assertThat(recovered.write(put).getVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void smallEditAfterALostSmallEditIsKept() {
+        writeBeforeTheGap(Operations.createPut(KEY, LONG_TEXT));
+        loseWrite(createPlainPut(LONG_TEXT + " lost"));
+
+        salvageWrite(createPlainPut(LONG_TEXT + " lost kept"));
+
+        assertThat(readText()).isEqualTo(LONG_TEXT + " lost kept");
     }
 
     @Test
@@ -181,7 +166,6 @@ final class SalvagedWritesTest {
     }
 
     @Test
-    @ExpectedToFail("The leader predicts no condition past an unapplied change of the workspace")
     void conditionalRestoreAfterAConcurrentReopeningIsKept() {
         writeBeforeTheGap(Operations.createWorkspaceDeletion(0));
         loseWrite(Operations.createPut(Operations.createKey(1, "page"), "lost"));
@@ -191,15 +175,8 @@ final class SalvagedWritesTest {
                 Operations.createPut(KEY, "text").toBuilder()
                         .setRestore(Restore.newBuilder().setIfUnchangedSince(1))
                         .build());
-    }
 
-    private void salvageDeleteAfterARefusedWrite(CompletableFuture<?> previousProposal) {
-        loseWrite(Operations.createPut(OTHER_KEY, "lost"));
-        long version = salvageWrite(Operations.createPut(KEY, "text"));
-        proposeWrite(original.prepareWrite(List.of()), previousProposal);
-        salvageWrite(
-                addIfVersion(Operations.createPut(KEY, "refused"), version - 1),
-                addIfVersion(Operations.createDelete(KEY), version));
+        assertThat(readText()).isEqualTo("text");
     }
 
     @ParameterizedTest
@@ -218,8 +195,7 @@ final class SalvagedWritesTest {
 
         salvageWrite(Operations.createPut(KEY, "edited secret"));
 
-        // A large row has no hint.
-        assertThat(readRow().getReaders().getValuesList()).isEqualTo(readerCount == 1 ? readers : List.of());
+        assertThat(readRow().getReaders().getValuesList()).isEqualTo(readers);
         assertThat(recovered.countRows("changes")).isEqualTo(1);
     }
 
@@ -273,7 +249,7 @@ final class SalvagedWritesTest {
     }
 
     @Test
-    void conditionalWritesOfARowWithoutAHintHaveTheirOriginalOutcomes() {
+    void conditionalWritesOfALargeRowHaveTheirOriginalOutcomes() {
         WriteOperation.Builder put = Operations.createPut(KEY, "text").toBuilder();
         IntStream.range(0, 1000)
                 .forEach(index -> put.getPutBuilder().getReadersBuilder().addValues("r".repeat(100) + index));
@@ -347,7 +323,7 @@ final class SalvagedWritesTest {
     }
 
     @Test
-    void patchDoesNotTakeTheReadersOfALostTextFromItsHint() {
+    void patchDoesNotGiveAnOutdatedTextTheReadersOfALostOne() {
         writeBeforeTheGap(Operations.createPut(KEY, "secret"), createReadersPatch("alice"));
         loseWrite(Operations.createPut(KEY, "redacted"));
         original.write(createReadersPatch("*"));
@@ -359,7 +335,7 @@ final class SalvagedWritesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void hintRestoresALostWorkspaceDeletion(boolean reopeningLost) {
+    void laterEntryRestoresALostWorkspaceDeletion(boolean reopeningLost) {
         writeBeforeTheGap(Operations.createPut(KEY, "deleted"));
         WriteOperation reopening = Operations.createReopening(0, 2);
         loseWrite(Operations.createWorkspaceDeletion(0));
@@ -397,10 +373,8 @@ final class SalvagedWritesTest {
         writeBeforeTheGap(Operations.createPut(KEY, earlierText));
         loseWrite(Operations.createPut(KEY, LONG_TEXT));
 
-        PreparedWrite write = original.prepareWrite(List.of(createPlainPut(LONG_TEXT + " edited")));
-        original.applyWrite(write);
+        salvageWrite(createPlainPut(LONG_TEXT + " edited"));
 
-        assertThat(applySalvagedWrite(write).getResults(0).getOutcome()).isEqualTo(Outcome.BASE_REPLACED);
         assertThat(readText()).isEqualTo(earlierText);
     }
 
@@ -434,12 +408,20 @@ final class SalvagedWritesTest {
     }
 
     private DocumentRow readRow() {
-        return recovered.read(reader -> reader.readDocument(KEY));
+        return readRow(recovered, KEY);
+    }
+
+    private static DocumentRow readRow(TestReplica replica, ByteString key) {
+        return replica.read(reader -> reader.readDocument(key));
     }
 
     private void loseWrite(WriteOperation operation) {
         original.write(operation);
-        applyCommand(LogCommand.newBuilder().setSkipVersions(true));
+        skipVersions();
+    }
+
+    private void skipVersions() {
+        recovered.applyCommand(LogCommand.newBuilder().setSkipVersions(true).build());
     }
 
     /** Applies {@code operations} as one entry, and returns the original version of the last. */
@@ -447,41 +429,30 @@ final class SalvagedWritesTest {
         return salvagePreparedWrite(original.prepareWrite(List.of(operations)));
     }
 
-    private long salvagePreparedWrite(PreparedWrite prepared) {
-        PreparedWrite write = proposeWrite(prepared, CompletableFuture.completedFuture(true));
-        List<WriteResult> results = original.applyWrite(write);
-        WriteResponse response = applySalvagedWrite(write);
+    /** Also checks that the recovery changes the same documents in the same order, unless the entry deletes their workspace. */
+    private long salvagePreparedWrite(PreparedWrite write) {
+        TestReplica.EvaluatedWrite entry = original.evaluateWrite(write);
 
-        assertThat(response.getResultsList())
-                .extracting(WriteResult::getOutcome)
-                .isEqualTo(results.stream().map(WriteResult::getOutcome).toList());
-        return results.getLast().getVersion();
+        List<ByteString> expectedKeys = applyAndListChangedKeys(original, entry.command());
+        assertThat(applyAndListChangedKeys(
+                        recovered, entry.command().toBuilder().setSalvaged(true).build()))
+                .isEqualTo(expectedKeys);
+
+        return entry.results().getLast().getVersion();
     }
 
-    private PreparedWrite proposeWrite(PreparedWrite write, CompletableFuture<?> proposal) {
-        conditions.startEntry();
-        List<RowHint> hints = new ArrayList<>();
-        for (WriteOperation operation : write.operations()) {
-            hints.add(conditions.recordOperation(operation, write.hints().get(hints.size()), write.hintVersion()));
-        }
-        conditions.finishEntry(proposal);
-        return new PreparedWrite(write.operations(), hints, write.hintVersion(), write.rowSizes());
-    }
-
-    private WriteResponse applySalvagedWrite(PreparedWrite write) {
-        return applyCommand(LogCommand.newBuilder()
-                .setSalvaged(true)
-                .setOrdersFields(true)
-                .setLogTimeMillis(original.state.getApplied().position().getLogTimeMillis())
-                .setHintVersion(write.hintVersion())
-                .addAllHints(write.hints())
-                .addAllOperations(write.operations().stream()
-                        .map(WriteOperation::toByteString)
-                        .toList()));
-    }
-
-    private WriteResponse applyCommand(LogCommand.Builder command) {
-        return recovered.state.applyWrites(
-                original.state.getApplied().position().getAppliedIndex(), command.build());
+    private static List<ByteString> applyAndListChangedKeys(TestReplica replica, LogCommand command) {
+        long previousVersion = replica.getAppliedVersion();
+        replica.applyCommand(command);
+        return replica
+                .fetch(Operations.createFetch(Operations.PARTITION_ID, KeyRanges.ALL_KEYS, previousVersion)
+                        .setIncludeText(false))
+                .getChangesList()
+                .stream()
+                .filter(change -> change.getVersion()
+                        > replica.read(reader -> reader.readWorkspace(Keys.getWorkspaceKey(change.getKey())))
+                                .getDeletedVersion())
+                .map(Change::getKey)
+                .toList();
     }
 }

@@ -1,7 +1,8 @@
-package com.worthwise.log.state;
+package com.worthwise.log.evaluation;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.SourceOrder;
 import com.worthwise.log.state.SourceOrder.Field;
 import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;

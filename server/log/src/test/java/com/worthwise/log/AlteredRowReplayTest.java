@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.PutWorkspace;
@@ -15,79 +17,81 @@ import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies the entries of an intact replica to a state copy with an altered row. */
-final class ReplayCheckTest {
+final class AlteredRowReplayTest {
     private static final ByteString KEY = Operations.createKey(0, "page");
 
     private final TestReplica source = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
     private final TestReplica target = createEmptyReplica();
 
-    @Test
-    void hintFromBeforeTheCopyRestoresALostRow() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entryReplacesALostRow(boolean isReadBeforeThePreviousWrite) throws IOException {
+        PreparedWrite earlyWrite = source.prepareWrite(List.of(createPut(4)));
         source.write(createPut(3));
-        PreparedWrite write = prepareBeforeAnotherWrite(createPut(4));
-        copyState(ReplayCheckTest::loseRow);
+        PreparedWrite write = isReadBeforeThePreviousWrite ? earlyWrite : prepareBeforeAnotherWrite(createPut(4));
+        copyState(AlteredRowReplayTest::loseRow);
 
-        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
+        source.applyWrite(write, target);
+
+        assertThat(target.dumpRows()).isEqualTo(source.dumpRows());
     }
 
     @Test
-    void hintFromBeforeTheCopyRestoresAWorkspaceThatWasReconstructedAsDeleted() throws IOException {
+    void entryReplacesAWorkspaceThatWasReconstructedAsDeleted() throws IOException {
         PreparedWrite write = prepareAndReconstructWorkspace();
 
-        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
+        source.applyWrite(write, target);
+
+        target.finishPurging();
+        assertThat(target.dumpRows()).isEqualTo(source.dumpRows());
     }
 
     @Test
-    void copyOfARepairedStateRefusesAnEntryWhoseHintIsOutdated() throws IOException {
-        PreparedWrite write = source.prepareWrite(List.of(createPut(4)));
+    void copyOfARepairedStateRefusesALegacyEntryOnTheLostRow() throws IOException {
+        LogCommand command = source.createLegacyCommand(List.of(createPut(4)), 3);
         source.write(createPut(3));
-        copyState(ReplayCheckTest::loseRow);
+        copyState(AlteredRowReplayTest::loseRow);
         TestReplica secondCopy = createEmptyReplica();
         secondCopy.copyBatch(target);
+        long index = secondCopy.state.getApplied().position().getAppliedIndex() + 1;
 
-        assertThatThrownBy(() -> secondCopy.applyWrite(write))
+        assertThat(LegacyWrites.findReplayConflict(
+                        secondCopy.state, () -> new TreeMap<>(Map.of(index, command.toByteString()))))
+                .hasValueSatisfying(conflict -> assertThat(conflict.cause()).contains("documentId=page"));
+        assertThatThrownBy(() -> secondCopy.applyCommand(command))
                 .isInstanceOf(DiskException.class)
                 .hasMessageContaining("documentId=page");
     }
 
     @Test
-    void entryAfterTheRepairIsEvaluatedAgainstTheLostRow() throws IOException {
-        PreparedWrite write = source.prepareWrite(List.of(createPut(4)));
+    void legacyEntryAfterTheRepairIsEvaluatedAgainstTheLostRow() throws IOException {
+        LogCommand command = source.createLegacyCommand(List.of(createPut(4)), 3);
         source.write(createPut(3));
-        copyState(ReplayCheckTest::loseRow);
+        copyState(AlteredRowReplayTest::loseRow);
         putOtherDocument(target);
 
-        assertThat(target.applyWrite(write).getFirst().getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
+        assertThat(target.applyLegacyCommand(command).getFirst().getOutcome()).isEqualTo(Outcome.SOURCE_VERSIONS_LOST);
     }
 
     @Test
-    void hintOfAnEntryThatIsAppendedAfterTheRepairReplacesALostRow() throws IOException {
+    void replicaThatLacksACommittedVersionReportsCorruption() {
+        TestReplica diverged = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
         source.write(createPut(3));
-        PreparedWrite write = prepareBeforeAnotherWrite(createPut(4));
-        copyState(ReplayCheckTest::loseRow);
-        putOtherDocument(source);
-        putOtherDocument(target);
 
-        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
+        assertThatThrownBy(() -> source.applyWrite(source.prepareWrite(List.of(createPut(4))), diverged))
+                .isInstanceOf(DiskException.class)
+                .hasMessageContaining("appliedVersion=0 leaderAppliedVersion=1");
     }
 
     @Test
-    void hintOfAnEntryThatIsAppendedAfterTheRepairReplacesAReconstructedWorkspace() throws IOException {
-        PreparedWrite write = prepareAndReconstructWorkspace();
-        putOtherDocument(source);
-        putOtherDocument(target);
-
-        assertThat(target.applyWrite(write)).isEqualTo(source.applyWrite(write));
-        assertThat(target.countRows("changes")).isEqualTo(source.countRows("changes"));
-    }
-
-    @Test
-    @ExpectedToFail("Only the lost text shows whether the restore changed it")
     void restoreWithoutAComparisonKeepsItsOutcomeIfTheTextIsLost() throws IOException {
         WriteOperation put = Operations.createPut(KEY, "text");
         PreparedWrite restore = source.prepareWrite(
@@ -95,7 +99,8 @@ final class ReplayCheckTest {
         source.write(put);
         copyState(batch -> batch.getDocumentsBuilder(0).clearPageText().setIncomplete(true));
 
-        assertThat(target.applyWrite(restore)).isEqualTo(source.applyWrite(restore));
+        assertThat(source.applyWrite(restore, target).getFirst().getUnchanged()).isTrue();
+        assertThat(target.getAppliedVersion()).isEqualTo(source.getAppliedVersion());
     }
 
     private PreparedWrite prepareAndReconstructWorkspace() throws IOException {
@@ -109,7 +114,9 @@ final class ReplayCheckTest {
         copyState(batch -> batch.getWorkspacesBuilder(0)
                 .clearRow()
                 .addIndexEntriesBuilder()
-                .setVersion(version));
+                .setVersion(version)
+                .setLogTimeMillis(source.read(reader -> reader.readWorkspace(workspaceKey))
+                        .getOpenedLogTimeMillis()));
         return write;
     }
 

@@ -1,0 +1,247 @@
+package com.worthwise.log.evaluation;
+
+import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.SourceVersion;
+import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.DocumentRestore;
+import com.worthwise.log.state.LostSources;
+import com.worthwise.log.state.SourceOrder;
+import com.worthwise.log.state.SourceOrder.Field;
+import com.worthwise.log.state.StoredText;
+import com.worthwise.log.state.VersionConditions;
+import com.worthwise.log.state.WorkspaceDeletions;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.protocol.message.WriteResult.Outcome;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one put, patch, delete or restore of a document. {@link SourceOrder} and {@link DocumentRestore} order it against earlier ones. */
+public final class DocumentWrites {
+    private static final StringList DEFAULT_READERS =
+            StringList.newBuilder().addValues("*").build();
+
+    private final WriteTransaction transaction;
+    private final RuleSet rules;
+    private final WriteOperation operation;
+    private final TextStatus textStatus;
+    private final WorkspaceRow workspace;
+    private final DocumentRow previous;
+
+    DocumentWrites(WriteTransaction transaction, WriteOperation operation, TextStatus textStatus) {
+        this.transaction = transaction;
+        this.textStatus = textStatus;
+        rules = transaction.getRules();
+        workspace = transaction.readWorkspace(Keys.getWorkspaceKey(operation.getKey()));
+        previous = transaction.readDocument(operation.getKey());
+        this.operation = operation.hasRestriction() ? ReaderRestrictions.narrowPatch(operation, previous) : operation;
+    }
+
+    Decision evaluateOperation() {
+        WriteResult refusal = checkWorkspace();
+        if (refusal != null) {
+            return new Decision.Unchanged(refusal);
+        }
+        if (rules.tracksLostSources() && LostSources.refusesOperation(previous, operation)) {
+            return new Decision.Unchanged(Outcome.SOURCE_VERSIONS_LOST, 0);
+        }
+        if (operation.hasRestriction() && operation.getPatch().getReaders().equals(previous.getReaders())) {
+            return new Decision.Unchanged(DocumentRestore.createUnchangedResult(previous));
+        }
+        if (restoresLostText()) {
+            return createChange(EnumSet.of(Field.TEXT));
+        }
+        Set<Field> fields = SourceOrder.selectFields(operation, previous);
+        WriteResult result = operation.hasRestore()
+                ? DocumentRestore.checkRestore(
+                        operation,
+                        previous,
+                        workspace.getDeletedVersion(),
+                        rules.tracksLostSources(),
+                        textStatus.lost(),
+                        this::hasEqualText)
+                : checkConditions(operation, fields, previous);
+        return result == null ? createChange(fields) : new Decision.Unchanged(addStoredState(result));
+    }
+
+    /** Returns the result of an operation that must not change the document, or null. */
+    public static @Nullable WriteResult checkConditions(
+            WriteOperation operation, Set<Field> fields, DocumentRow previous) {
+        // The source version comes first, so that the retry of a conditional write gets the first attempt's result.
+        if (operation.hasSourceVersion()) {
+            SourceVersion source = SourceOrder.findWrite(previous, operation.getSourceVersion());
+            if (source != null) {
+                boolean equivalent = !operation.getEquivalentDigest().isEmpty()
+                        && operation.getEquivalentDigest().equals(source.getOperationDigest())
+                        && previous.getReaders().equals(DEFAULT_READERS);
+                if (!equivalent && !operation.getOperationDigest().equals(source.getOperationDigest())) {
+                    return Decision.createResult(Outcome.SOURCE_VERSION_CONFLICT, 0);
+                }
+                return SourceOrder.isUndone(operation, previous)
+                        ? Decision.createResult(Outcome.STALE_SOURCE_VERSION, 0)
+                        : Decision.createResult(Outcome.APPLIED, source.getFirstVersion());
+            }
+            if (fields.isEmpty()
+                    && operation.getSourceVersion()
+                            < SourceOrder.findHighestSourceVersion(previous).orElse(0)) {
+                long firstVersion = SourceOrder.findVersionOfKeptReaders(operation, previous);
+                return Decision.createResult(
+                        firstVersion == 0 ? Outcome.STALE_SOURCE_VERSION : Outcome.APPLIED, firstVersion);
+            }
+        }
+        long liveVersion = previous.hasHeader() ? previous.getVersion() : 0;
+        if (operation.hasIfVersion() && !VersionConditions.matchesVersion(operation, previous)) {
+            return Decision.createResult(Outcome.VERSION_MISMATCH, liveVersion);
+        }
+        PutDocument put = operation.getPut();
+        if (fields.contains(Field.TEXT) && put.hasDelta() && !Changes.hasBaseChunks(previous, put.getDelta())) {
+            return Decision.createResult(Outcome.BASE_REPLACED, 0);
+        }
+        if (operation.hasPatch() && liveVersion == 0) {
+            return Decision.createResult(Outcome.NOT_FOUND, 0);
+        }
+        // No field would record the source version of an empty patch, so each retry would get a new version.
+        return operation.hasSourceVersion() && fields.isEmpty()
+                ? Decision.createResult(Outcome.APPLIED, liveVersion)
+                : null;
+    }
+
+    private @Nullable WriteResult checkWorkspace() {
+        long publicDeletedVersion = WorkspaceDeletions.getPublicVersion(workspace);
+        if (Changes.isDeleted(workspace)) {
+            return WorkspaceWrites.createDeletionResult(Outcome.WORKSPACE_DELETED, publicDeletedVersion, workspace);
+        }
+        if ((operation.hasIfDeletedVersion() && publicDeletedVersion != operation.getIfDeletedVersion())
+                || (operation.hasMaxDeletedVersion()
+                        && workspace.getDeletedVersion() > operation.getMaxDeletedVersion())) {
+            return WorkspaceWrites.createDeletionResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion, workspace);
+        }
+        return null;
+    }
+
+    /** Returns true if the operation is a redelivery of the put whose text is lost. */
+    private boolean restoresLostText() {
+        return textStatus.lost()
+                && textStatus.isCompared(previous)
+                && operation.hasSourceVersion()
+                && operation.getSourceVersion() == previous.getSource().getSourceVersion()
+                && operation.getOperationDigest().equals(previous.getSource().getOperationDigest());
+    }
+
+    /** Reads the text only if a concurrent write has replaced the one that the worker compared. */
+    private boolean hasEqualText() {
+        return textStatus.isCompared(previous)
+                ? textStatus.equal()
+                : transaction.hasText(operation.getKey(), previous, operation.getPut());
+    }
+
+    /** Returns {@code result} with the stored values that explain it, if it is a refusal. */
+    private WriteResult addStoredState(WriteResult result) {
+        WriteResult.Builder described = result.toBuilder();
+        switch (result.getOutcome()) {
+            case VERSION_MISMATCH -> {
+                described
+                        .setCommittedVersion(workspace.getLatestVersion())
+                        .setRetainsReaders(!previous.hasHeader()
+                                && previous.hasReaders()
+                                && !previous.getReaders().equals(DEFAULT_READERS));
+                if (workspace.hasRestrictedCount() || workspace.getLatestVersion() == 0) {
+                    described.setRestrictedCount(workspace.getRestrictedCount());
+                }
+            }
+            case STALE_SOURCE_VERSION, SOURCE_VERSION_CONFLICT -> {
+                described.setStoredVersion(previous.getVersion());
+                SourceOrder.findHighestSourceVersion(previous).ifPresent(described::setStoredSourceVersion);
+            }
+            default -> {}
+        }
+        return described.build();
+    }
+
+    private Decision createChange(Set<Field> fields) {
+        DocumentRow.Builder row = previous.toBuilder()
+                .clearLost()
+                .setSourcesLost(rules.tracksLostSources() && LostSources.isLostAfter(previous, operation))
+                .setVersion(transaction.getLastVersion() + 1)
+                .setLogTimeMillis(transaction.getLogTimeMillis());
+        SourceOrder.recordWrite(operation, rules.ordersFields() ? fields : EnumSet.allOf(Field.class), previous, row);
+        applyFields(operation, fields, row);
+        if (operation.hasRestore()) {
+            DocumentRestore.completeRow(operation, previous, row);
+        }
+        StoredText newText = operation.hasPut() && fields.contains(Field.TEXT) ? applyText(row) : StoredText.NONE;
+        // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.
+        boolean startsImport = operation.getRestore().hasIfUnchangedSince() && workspace.getDocumentCount() == 0;
+        DocumentRow written = rules.tracksLostSources() ? SourceOrder.dropUnusableFields(row.build()) : row.build();
+        return new Decision.DocumentChange(
+                operation.hasRestore()
+                        ? DocumentRestore.createAppliedResult(previous, written)
+                        : Decision.createResult(Outcome.APPLIED, written.getVersion()),
+                operation.getKey(),
+                previous,
+                written,
+                newText,
+                textStatus.lost(),
+                (workspace.getImported() && operation.hasRestore()) || startsImport);
+    }
+
+    /** Sets the text version and the delta of {@code row}, and returns the values of the text table that change. */
+    private StoredText applyText(DocumentRow.Builder row) {
+        PutDocument put = operation.getPut();
+        if (put.hasDelta()) {
+            row.setDelta(put.getDelta().toBuilder().clearLiterals().clearPreviousTextVersion());
+        } else if (!previous.hasDelta()
+                && Changes.hasChunks(previous, put)
+                && textStatus.isCompared(previous)
+                && textStatus.equal()) {
+            return StoredText.NONE;
+        } else {
+            row.clearDelta();
+        }
+        row.setTextVersion(row.getVersion());
+        return StoredText.fromPut(put);
+    }
+
+    /** Copies {@code fields} from {@code operation} to the header and the readers of {@code row}. */
+    private static void applyFields(WriteOperation operation, Set<Field> fields, DocumentRow.Builder row) {
+        // For a delete, both are empty.
+        PutDocument put = operation.getPut();
+        PatchDocument patch = operation.getPatch();
+        DocumentHeader.Builder header = (row.hasHeader() ? row.getHeader() : row.getRetainedFields()).toBuilder();
+        if (fields.contains(Field.TEXT)) {
+            header.setChunkList(put.getHeader().getChunkList());
+        }
+        if (fields.contains(Field.TITLE)) {
+            header.setTitle(
+                    operation.hasPatch() ? patch.getTitle() : put.getHeader().getTitle());
+        }
+        if (fields.contains(Field.ATTRIBUTES)) {
+            header.clearAttributes()
+                    .addAllAttributes(
+                            operation.hasPatch()
+                                    ? patch.getAttributes().getAttributesList()
+                                    : put.getHeader().getAttributesList());
+        }
+        if (fields.contains(Field.READERS)) {
+            row.setReaders(operation.hasPatch() ? patch.getReaders() : put.getReaders());
+        } else if (operation.hasPut() && !row.hasReaders()) {
+            row.setReaders(DEFAULT_READERS);
+        }
+        row.clearRetainedFields();
+        if (fields.contains(Field.TEXT) ? operation.hasPut() : row.hasHeader()) {
+            row.setHeader(header);
+            return;
+        }
+        row.clearHeader().clearTextVersion().clearDelta();
+        if (!header.getTitle().isEmpty() || header.getAttributesCount() > 0) {
+            row.setRetainedFields(header);
+        }
+    }
+}

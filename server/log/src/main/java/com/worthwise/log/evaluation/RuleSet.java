@@ -1,0 +1,12 @@
+package com.worthwise.log.evaluation;
+
+/**
+ * The rules in which releases differ. Only an entry of an earlier release has other values than {@link #CURRENT}.
+ *
+ * @param ordersFields false if one source version orders the whole document, and workspaces have no creation time
+ * @param tracksLostSources false if any source version replaces a lost row, and a restore compares every field that a tombstone retains
+ * @param countsRestrictions false if a change leaves the workspace's number of restricted documents unknown
+ */
+public record RuleSet(boolean ordersFields, boolean tracksLostSources, boolean countsRestrictions) {
+    public static final RuleSet CURRENT = new RuleSet(true, true, true);
+}
