@@ -10,7 +10,6 @@ been shown are in the [README](../README.md#known-issues).
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
 - `WalDamageTest.keepsTheEntriesOfASegmentWhoseHeaderIsDamaged` fails with seed 16, one of 60. The group waits and names entry 2 as damaged on both disks. The 200 zeroed bytes probably reach that entry.
-- After four recoveries past a damaged entry, 6 of 1,536 pages with racing writes lacked readers of an acknowledged patch. The manual allows that for content that may be outdated; nobody has traced them.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
 

@@ -251,9 +251,12 @@ public final class ReplicaGroupClient {
             boolean outOfTime =
                     getRemainingNanos() <= minTimeout.plusMillis(delayMillis).toNanos();
             if (outOfTime || (mode == Mode.LEADER_ONCE && !status.isDefiniteRefusal())) {
-                // UNAVAILABLE names the cause, which a follower or a member that is down cannot. None applied the request.
+                // UNAVAILABLE names the cause, which a follower or a member that is down cannot. None applied the
+                // request.
                 result.completeExceptionally(
-                        (status == RpcStatus.UNREACHABLE || status == RpcStatus.NOT_LEADER) && lastRefusal != null ? lastRefusal : failure);
+                        (status == RpcStatus.UNREACHABLE || status == RpcStatus.NOT_LEADER) && lastRefusal != null
+                                ? lastRefusal
+                                : failure);
             } else if (roundEnded) {
                 environment.getTimer().schedule(Duration.ofMillis(delayMillis), () -> sendAttempt(nextAddress));
             } else {
