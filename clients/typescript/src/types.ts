@@ -115,6 +115,8 @@ export interface Workspace {
   document_count: number;
   chunk_count: number;
   freshness: Freshness;
+  /** The first 100 documents whose chunks `freshness.rejected_chunk_count` counts. */
+  rejected_documents: { document_id: string; chunk_count: number }[];
 }
 
 type Scalar = string | number | NumberLiteral | boolean;

@@ -66,14 +66,19 @@ public final class EmbeddingException extends RuntimeException {
         return status == 429;
     }
 
-    /** Returns true for the statuses that servers use both for a text that is too long and for overload. */
-    public boolean isModelFailure() {
-        return status == 424 || status == 500;
+    /** Returns true if no input can be the cause, so that all calls should pause. */
+    public boolean isIndependentOfInput() {
+        return isRateLimited() || kind == Kind.MODEL_MISMATCH;
     }
 
-    /** Returns true if the response is one that a content filter can give, and suggests neither an outage nor overload. */
-    public boolean isRefusal() {
-        return kind != Kind.RETRYABLE && !isModelFailure();
+    /** Returns true if an overloaded or restarting server can fail in this way. Statuses 424 and 500 can also concern one input. */
+    public boolean mayBeOverload() {
+        return kind == Kind.RETRYABLE || status == 424 || status == 500;
+    }
+
+    /** Returns true if the response says that the input or the request is too long. */
+    public boolean namesLength() {
+        return kind == Kind.INPUT_TOO_LONG || kind == Kind.REQUEST_TOO_LARGE;
     }
 
     /** Returns the delay that the server requested, or null if it requested none. */

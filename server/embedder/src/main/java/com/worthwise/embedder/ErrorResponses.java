@@ -16,7 +16,7 @@ final class ErrorResponses {
     private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
     private static final int INSPECTED_BODY_BYTES = 4096;
 
-    /** Common wordings. A refusal in other words takes more calls to confirm, with the same result. */
+    /** Common wordings. After a refusal in other words, the vector of the divided chunk is provisional. */
     private static final Pattern INPUT_TOO_LONG = Pattern.compile(
             "context (length|size)|too large to process|input is too long|too many tokens|less than \\d+ tokens",
             Pattern.CASE_INSENSITIVE);
@@ -31,7 +31,8 @@ final class ErrorResponses {
         String body = new String(
                 response.body(), 0, Math.min(response.body().length, INSPECTED_BODY_BYTES), StandardCharsets.UTF_8);
         if (status == 429 && body.contains("insufficient_quota")) {
-            return new EmbeddingException(Kind.CONFIGURATION, message + ": the account's quota is exhausted");
+            return new EmbeddingException(
+                    Kind.CONFIGURATION, message + ": the account's quota is exhausted", null, status);
         }
         if (INPUT_STATUSES.contains(status) && INPUT_TOO_LONG.matcher(body).find()) {
             return new EmbeddingException(Kind.INPUT_TOO_LONG, message + ": an input is too long for the model");
@@ -46,8 +47,10 @@ final class ErrorResponses {
             case 400, 422 ->
                 new EmbeddingException(
                         Kind.INPUT,
-                        message + "; if every batch fails, check " + EmbedderSettings.MODEL.key() + " and "
-                                + EmbedderSettings.MAX_BATCH_INPUTS.key());
+                        message + "; if every batch fails, check " + EmbedderSettings.MODEL.key() + ", "
+                                + EmbedderSettings.MAX_BATCH_INPUTS.key() + ", "
+                                + EmbedderSettings.ENCODING_FORMAT.key() + " and "
+                                + EmbedderSettings.SEND_DIMENSIONS.key());
             // Ollama (500) and Text Embeddings Inference (424) report a model failure on one input in this way.
             case 424, 500 -> new EmbeddingException(Kind.INPUT, message, retryDelay, status);
             case 429 -> new EmbeddingException(Kind.RETRYABLE, message, retryDelay, status);

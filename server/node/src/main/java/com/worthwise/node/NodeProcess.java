@@ -104,8 +104,7 @@ public final class NodeProcess {
         Node node = new Node(
                 environment, descriptor, options.seedAddresses(), seedHistory, secret.deriveAdministratorKey(settings));
         ProcessMetrics.registerMeters(environment, disk, node);
-        node.addHeartbeatParticipant(
-                new TrafficReporter(environment.getMeterRegistry(), environment.getClock(), environment.getSettings()));
+        node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
         disk.registerMeters(environment.getMeterRegistry());
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         StartSaturation saturation =

@@ -1,13 +1,12 @@
 package com.worthwise.node;
 
-import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.Clock;
-import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
@@ -26,12 +25,15 @@ final class TrafficReporter implements ControllerLink.Participant {
     private static final long SAMPLE_INTERVAL_MILLIS = 1000;
     private static final int MAX_SAMPLE_COUNT = 11;
 
+    /** One failed call can be a connection that the embedder closed while it was idle. */
+    private static final int MIN_EMBEDDER_FAILURE_COUNT = 2;
+
     private final Clock clock;
     private final @Nullable Timer searchTimer;
     private final CounterWindow writes;
     private final CounterWindow failures;
     private final List<EmbedderPool> embedderPools;
-    private final EmbedderOutageDetector outageDetector;
+    private final @Nullable Gauge embedderOutage;
     private final Deque<Long> sampleMillis = new ArrayDeque<>();
     private final Deque<HistogramSnapshot> searchSamples = new ArrayDeque<>();
     private NodeTraffic traffic = NodeTraffic.getDefaultInstance();
@@ -43,7 +45,7 @@ final class TrafficReporter implements ControllerLink.Participant {
         }
 
         double sampleIncrease() {
-            double sum = EmbedderOutageDetector.sumCounters(counters);
+            double sum = counters.stream().mapToDouble(Counter::count).sum();
             return sum - addSample(samples, sum);
         }
     }
@@ -51,8 +53,8 @@ final class TrafficReporter implements ControllerLink.Participant {
     private record EmbedderPool(CounterWindow inputs, CounterWindow failures) {}
 
     /** The roles must have registered their meters. */
-    TrafficReporter(MeterRegistry registry, Clock clock, Settings settings) {
-        outageDetector = new EmbedderOutageDetector(registry, settings.get(EmbedderSettings.DOCUMENT_TIMEOUT));
+    TrafficReporter(MeterRegistry registry, Clock clock) {
+        embedderOutage = registry.find("worthwise.vector.embedding.outage").gauge();
         this.clock = clock;
         searchTimer = registry.find("worthwise.gateway.requests")
                 .tag("endpoint", "search")
@@ -86,12 +88,12 @@ final class TrafficReporter implements ControllerLink.Participant {
 
     private NodeTraffic sampleTraffic(double windowSeconds) {
         NodeTraffic.Builder result = NodeTraffic.newBuilder()
-                .setEmbedderFailing(outageDetector.detectOutage(clock.getMonotonicMillis()))
+                .setEmbedderFailing(embedderOutage != null && embedderOutage.value() > 0)
                 .setWritesPerSecond(writes.sampleIncrease() / windowSeconds)
                 .setFailuresPerSecond(failures.sampleIncrease() / windowSeconds);
         for (EmbedderPool pool : embedderPools) {
             double inputCount = pool.inputs.sampleIncrease();
-            if (pool.failures.sampleIncrease() >= EmbedderOutageDetector.MIN_FAILURE_COUNT && inputCount == 0) {
+            if (pool.failures.sampleIncrease() >= MIN_EMBEDDER_FAILURE_COUNT && inputCount == 0) {
                 result.setEmbedderFailing(true);
             }
         }

@@ -9,7 +9,7 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.VerificationReport;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingDocument;
-import com.worthwise.vector.pending.RejectedChunks;
+import com.worthwise.vector.pending.RetryQueue;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorRows;
@@ -56,7 +56,13 @@ final class DocumentVerifier {
                 }
             }
         }
-        Set<ChunkHash> rejectedHashes = RejectedChunks.readHashes(snapshot, key);
+        Set<ChunkHash> provisionalHashes = RetryQueue.readHashes(snapshot, VectorTables.PROVISIONAL, key);
+        for (ChunkHash hash : provisionalHashes) {
+            if (!hashes.contains(hash) || unseenHashes.contains(hash)) {
+                report.addOrphaned(key, "provisional chunkHash=" + hash);
+            }
+        }
+        Set<ChunkHash> rejectedHashes = RetryQueue.readHashes(snapshot, VectorTables.REJECTED, key);
         for (ChunkHash hash : rejectedHashes) {
             unseenHashes.remove(hash);
             if (!hashes.contains(hash)) {
@@ -71,7 +77,8 @@ final class DocumentVerifier {
                 ? List.of()
                 : PendingDocument.decodeRow(key, pendingRow).getChunks();
         for (PendingChunk chunk : pendingChunks) {
-            if (chunk.isRetry() && rejectedHashes.contains(chunk.getHash())) {
+            if (chunk.isRetry()
+                    && (rejectedHashes.contains(chunk.getHash()) || provisionalHashes.contains(chunk.getHash()))) {
                 continue;
             }
             unseenHashes.remove(chunk.getHash());

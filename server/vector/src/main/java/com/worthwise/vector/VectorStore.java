@@ -28,7 +28,7 @@ import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
-import com.worthwise.vector.pending.RejectedChunks;
+import com.worthwise.vector.pending.RetryQueue;
 import com.worthwise.vector.rows.ChunkChanges;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
@@ -41,6 +41,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +64,7 @@ final class VectorStore implements Store, VectorSink {
     private final OpenStores openStores;
     private final VectorSupplier supplier;
     private final PendingSet pendingSet;
-    private final RejectedChunks rejectedChunks;
+    private final RetryQueue retryQueue;
     private final PullServer pullServer;
     private final ReplicaIndexes indexes;
     private final DocumentVerifier verifier;
@@ -82,7 +84,7 @@ final class VectorStore implements Store, VectorSink {
         this.openStores = openStores;
         supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this);
         pendingSet = supplier.getPendingSet();
-        rejectedChunks = new RejectedChunks(replica, pendingSet, embedding.metrics());
+        retryQueue = supplier.getRetryQueue();
         pullServer = new PullServer(replica, embedding.model(), pendingSet, supplier, pullReadExecutor);
         indexes = new ReplicaIndexes(search, replica);
         verifier = new DocumentVerifier(embedding.model(), embedding.codec());
@@ -90,7 +92,7 @@ final class VectorStore implements Store, VectorSink {
 
     void start() {
         supplier.updatePeers();
-        rejectedChunks.recoverState();
+        retryQueue.recoverState();
         pendingSet.recoverState();
         indexes.loadLargeWorkspaces();
     }
@@ -106,7 +108,7 @@ final class VectorStore implements Store, VectorSink {
 
     /** Thread-safe, and it never blocks. */
     ReadCost estimateSearchCost(SearchVectorsRequest request) {
-        if (request.getStandby() || request.hasDeferredChunks()) {
+        if (request.getStandby() || request.hasDeferredChunks() || request.getMaxRejectedDocumentCount() > 0) {
             return ReadCost.SHORT_SCAN;
         }
         if (request.getExcludedDocumentKeysCount() > 0) {
@@ -122,7 +124,11 @@ final class VectorStore implements Store, VectorSink {
         SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
                 .setFreshness(
                         pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness).toBuilder()
-                                .setRejectedChunkCount(rejectedChunks.getCount(request.getWorkspaceKey())));
+                                .setRejectedChunkCount(retryQueue.getRejectedCount(request.getWorkspaceKey())));
+        if (request.getMaxRejectedDocumentCount() > 0) {
+            response.addAllRejectedDocuments(RetryQueue.listRejectedDocuments(
+                    replica.getDatabase(), request.getWorkspaceKey(), request.getMaxRejectedDocumentCount()));
+        }
         if (request.getCandidateCount() > 0) {
             new VectorSearch(search, (ExtentDatabase) replica.getDatabase(), indexes, request, deadlineMillis)
                     .findCandidates(response);
@@ -137,7 +143,7 @@ final class VectorStore implements Store, VectorSink {
     public Runnable applyChanges(ChangeBatch batch, WriteBatch mutations) {
         for (ByteString workspaceKey : batch.deletedWorkspaceKeys()) {
             pendingSet.deleteWorkspace(workspaceKey, mutations);
-            rejectedChunks.deleteWorkspace(workspaceKey);
+            retryQueue.deleteWorkspace(workspaceKey);
             indexes.dropWorkspace(workspaceKey);
         }
         Freshness previous = batch.previousFreshness();
@@ -166,7 +172,7 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public boolean needsPageText() {
-        return supplier.isEmbedding();
+        return supplier.needsChunkTexts();
     }
 
     @Override
@@ -225,7 +231,7 @@ final class VectorStore implements Store, VectorSink {
     public void close() {
         openStores.removeStore(replica.getReplicaId(), this);
         supplier.close();
-        rejectedChunks.close();
+        retryQueue.close();
         indexes.close();
     }
 
@@ -242,13 +248,14 @@ final class VectorStore implements Store, VectorSink {
         }
         ByteString documentKey = UnsafeByteOperations.unsafeWrap(change.key());
         // The log omits the previous document if its text was lost, and this change can have restored that text.
-        if (change.previous() == null && rejectedChunks.getCount(Keys.getWorkspaceKey(documentKey)) > 0) {
-            RejectedChunks.readHashes(replica.getDatabase(), documentKey).forEach(chunks::replaceChunk);
+        if (change.previous() == null && retryQueue.getRejectedCount(Keys.getWorkspaceKey(documentKey)) > 0) {
+            RetryQueue.readHashes(replica.getDatabase(), VectorTables.REJECTED, documentKey)
+                    .forEach(chunks::replaceChunk);
         }
         for (ChunkHash hash : chunks.removedHashes()) {
             byte[] key = VectorRows.createKey(documentKey, hash);
             mutations.delete(VectorTables.VECTORS, key);
-            rejectedChunks.removeChunk(documentKey, hash, mutations);
+            retryQueue.removeChunk(documentKey, hash, mutations);
             if (VectorRows.isSampled(key)) {
                 mutations.delete(VectorTables.SAMPLES, key);
             }
@@ -278,17 +285,21 @@ final class VectorStore implements Store, VectorSink {
     }
 
     @Override
-    public void rejectChunks(List<PendingChunk> chunks) {
-        List<PendingChunk> pendingChunks =
-                chunks.stream().filter(PendingChunk::isPending).toList();
-        pendingChunks.stream()
-                .filter(chunk -> rejectedChunks.getCount(chunk.getWorkspaceKey()) == 0)
-                .findFirst()
-                .ifPresent(chunk -> LOGGER.warn(
-                        "a chunk cannot be embedded and will be retried slowly; verify lists its document: workspaceKey={}",
-                        KeyRanges.formatKey(chunk.getWorkspaceKey())));
+    public void storeFailures(List<ChunkFailure> failures) {
         WriteBatch mutations = new WriteBatch();
-        pendingChunks.forEach(chunk -> rejectedChunks.addChunk(chunk, mutations));
+        List<PendingChunk> pendingChunks = new ArrayList<>();
+        for (ChunkFailure failure : failures) {
+            PendingChunk chunk = failure.chunk();
+            if (chunk.isPending() && pendingChunks.add(chunk) && failure.cause() != null) {
+                if (!chunk.isRetry() && retryQueue.getRejectedCount(chunk.getWorkspaceKey()) == 0) {
+                    LOGGER.warn(
+                            "a chunk cannot be embedded and will be retried slowly; verify lists its document: workspaceKey={}",
+                            KeyRanges.formatKey(chunk.getWorkspaceKey()));
+                }
+                retryQueue.putChunk(
+                        chunk, retryQueue.isProvisional(chunk), failure.cause(), !failure.pulled(), mutations);
+            }
+        }
         pendingSet.completeChunks(pendingChunks, mutations);
         replica.getDatabase().write(mutations);
         finishCommit();
@@ -308,23 +319,42 @@ final class VectorStore implements Store, VectorSink {
             }
             byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getHash());
             byte[] value = VectorRows.createValue(chunk.getHash(), vector.code());
+            byte[] row = retryQueue.isProvisional(chunk) ? endStoredVector(chunk, key, mutations) : null;
             mutations.put(VectorTables.VECTORS, key, value);
             if (VectorRows.isSampled(key)) {
                 mutations.put(VectorTables.SAMPLES, key, EMPTY_VALUE);
                 sampledWorkspaceKeys.add(chunk.getWorkspaceKey());
             }
             // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
-            indexes.applyVector(chunk.getWorkspaceKey(), key, value, chunk.getAge());
-            chunk.setStoredCode(vector.code());
+            indexes.applyVector(chunk.getWorkspaceKey(), key, value, row, chunk.getAge());
+            if (vector.retryCause() == null) {
+                chunk.setStoredCode(vector.code());
+                retryQueue.resolveChunk(chunk, mutations);
+            } else {
+                retryQueue.putChunk(chunk, true, vector.retryCause(), !vector.pulled(), mutations);
+            }
             storedChunks.add(chunk);
         }
-        rejectedChunks.removeStoredChunks(storedChunks, mutations);
         pendingSet.completeChunks(storedChunks, mutations);
         replica.getDatabase().write(mutations);
         finishCommit();
         sampledWorkspaceKeys.forEach(this::countSample);
         replica.recheckWaitingReads();
         return storedChunks.size();
+    }
+
+    /**
+     * Ends the provisional vector of {@code chunk}, and returns the row of its document. The extents end a vector only through a
+     * header that does not list it, so this writes such a header and then the complete one.
+     */
+    private byte[] endStoredVector(PendingChunk chunk, byte[] vectorKey, WriteBatch mutations) {
+        byte[] documentKey = chunk.getDocument().getKey().toByteArray();
+        byte[] row = Objects.requireNonNull(replica.getDatabase().getValue(VectorTables.DOCUMENTS, documentKey));
+        mutations.delete(VectorTables.VECTORS, vectorKey);
+        mutations.put(
+                VectorTables.DOCUMENTS, documentKey, new DocumentRow(row).copyWithoutHashes(Set.of(chunk.getHash())));
+        mutations.put(VectorTables.DOCUMENTS, documentKey, row);
+        return row;
     }
 
     private void countSample(ByteString workspaceKey) {

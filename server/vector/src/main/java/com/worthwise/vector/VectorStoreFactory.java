@@ -170,7 +170,12 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public List<Table> getDetailTables() {
-        return List.of(VectorTables.VECTORS, VectorTables.SAMPLES, VectorTables.PENDING, VectorTables.REJECTED);
+        return List.of(
+                VectorTables.VECTORS,
+                VectorTables.SAMPLES,
+                VectorTables.PENDING,
+                VectorTables.REJECTED,
+                VectorTables.PROVISIONAL);
     }
 
     @Override

@@ -2,10 +2,8 @@ package com.worthwise.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
-import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.settings.Settings;
@@ -99,8 +97,31 @@ class DegradedEmbedderTest {
             cluster.runFor(30_000);
         }
         assertThat(countLateEdits(10)).isZero();
-        assertThat(ownerEmbedder.embeddedTexts).isNotEmpty().hasSize(410 - cluster.embedder.embeddedTexts.size());
+        // The owner has tested its embedder with one chunk that the follower embedded too.
+        assertThat(ownerEmbedder.embeddedTexts)
+                .hasSizeGreaterThan(1)
+                .hasSize(411 - cluster.embedder.embeddedTexts.size());
         assertThat(countLateEdits(10, _ -> "other")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 20_000})
+    void followerEmbedsTheChunksWhoseCallsHangAtTheOwner(int editIntervalMillis) {
+        ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
+        ownerEmbedder.stallCalls();
+        restartOwner(ownerEmbedder);
+
+        for (int elapsedMillis = 0; elapsedMillis < 100_000; elapsedMillis += 100) {
+            if (elapsedMillis % editIntervalMillis == 0) {
+                cluster.log.putDocument("w", "page" + elapsedMillis, "edit " + elapsedMillis);
+            }
+            cluster.runFor(100);
+            for (long replicaId = 1; replicaId <= 2; replicaId++) {
+                assertThat(cluster.log.getTimeMillis()
+                                - cluster.readFreshness(replicaId, "w").getLogTimeMillis())
+                        .isLessThan(8000);
+            }
+        }
     }
 
     @Test
@@ -171,6 +192,17 @@ class DegradedEmbedderTest {
 
         assertThat(countLateEdits(30)).isZero();
         assertThat(cluster.listHashes(2, "w")).containsExactly(VectorCluster.hashText("neighbor"));
+    }
+
+    @Test
+    void retryAfterForEveryChunkOfAnImportPausesOtherWorkspacesOnce() {
+        cluster.embedder.faults = inputs -> hasFailingInput(inputs)
+                ? new EmbeddingException(Kind.INPUT, "failed", Duration.ofSeconds(30), 500)
+                : null;
+        cluster.importDocuments("failing", 200, 4);
+        cluster.runFor(32_000);
+
+        assertThat(countLateEdits(30)).isZero();
     }
 
     @Test
@@ -250,8 +282,7 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("Status 500 for every long input and no short one counts as a length limit after 2 minutes")
-    void lastingOverloadWithStatus500DividesNoChunk() {
+    void lastingOverloadWithStatus500LeavesNoInexactVector() {
         cluster.embedder.faults = inputs -> String.join("", inputs).length() > 400
                 ? new EmbeddingException(Kind.INPUT, "overloaded", null, 500)
                 : null;
@@ -267,7 +298,7 @@ class DegradedEmbedderTest {
 
     @ParameterizedTest
     @ValueSource(ints = {100, 390})
-    void status500ForALengthThatWasAcceptedDividesNoChunk(int wordCount) {
+    void status500ForALengthThatWasAcceptedLeavesNoInexactVector(int wordCount) {
         embedLongTextAndFailAboveLength(400);
         String text = "word ".repeat(wordCount);
         cluster.log.putDocument("w", "page", text);
@@ -276,14 +307,15 @@ class DegradedEmbedderTest {
         assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
 
         cluster.embedder.faults = _ -> null;
-        cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
+        cluster.runFor(200_000);
 
+        cluster.assertConverged();
+        assertThat(cluster.getReplica(2).getMeter("chunks.provisional")).isZero();
         assertThat(cluster.embedder.embeddedTexts).contains(text);
     }
 
     @Test
-    @ExpectedToFail("The control probe has 4 bytes for each word of an accepted input, so it succeeds")
-    void lastingOverloadAboveTheControlProbeSizeDividesNoChunk() {
+    void lastingOverloadOfOnlyTheLongestInputsLeavesNoInexactVector() {
         embedLongTextAndFailAboveLength(950);
         String text = "another ".repeat(150);
         cluster.log.putDocument("w", "page", text);
@@ -296,7 +328,7 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    void loweredLengthLimitThatGivesStatus500DelaysOnlyTheFirstDivision() {
+    void loweredLengthLimitThatGivesStatus500DividesChunks() {
         embedLongTextAndFailAboveLength(400);
         cluster.log.putDocument("w", "page", "word ".repeat(150));
         cluster.waitUntilEmbedded(2, Duration.ofMinutes(35));
@@ -385,7 +417,6 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("A harmless chunk is sometimes sent again together with the other node's harmful one")
     void crashesByAnotherNodeNeverExtendABackoff() {
         assertThat(IntStream.rangeClosed(1, 100).anyMatch(DegradedEmbedderTest::hasLateEditAfterARestart))
                 .isFalse();
@@ -425,21 +456,20 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    void serverThatRefusesTheProbeTextEmbedsAgainAfterAnOutage() {
+    void serverThatRefusesExcerptsEmbedsAgainAfterAnOutage() {
         cluster.embedder.faults = _ -> new EmbeddingException(Kind.RETRYABLE, "502");
         cluster.importDocuments("w", 10, 4);
         cluster.runFor(60_000);
 
-        cluster.embedder.faults = inputs -> inputs.getFirst().startsWith("availability probe")
-                ? new EmbeddingException(Kind.INPUT, "refused", null, 400)
-                : null;
+        cluster.embedder.faults = inputs ->
+                cluster.embedder.isExcerpt(inputs) ? new EmbeddingException(Kind.INPUT, "refused", null, 400) : null;
 
         cluster.assertConverged();
     }
 
     @ParameterizedTest
     @CsvSource({"INPUT, false", "INPUT, true", "CONFIGURATION, false", "CONFIGURATION, true"})
-    void serverThatRefusedEveryTextEmbedsAgainWithoutAcceptingAProbe(Kind kind, boolean followerDown) {
+    void serverThatRefusedEveryTextEmbedsAgainWithoutAcceptingAnExcerpt(Kind kind, boolean followerDown) {
         cluster.embedder.faults = _ -> new EmbeddingException(kind, "refused");
         cluster.importDocuments("w", 500, 4);
         cluster.runFor(45_000);
@@ -449,7 +479,8 @@ class DegradedEmbedderTest {
         cluster.runFor(300_000);
         assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
 
-        cluster.embedder.faults = inputs -> isProbe(inputs) ? new EmbeddingException(kind, "refused") : null;
+        cluster.embedder.faults =
+                inputs -> cluster.embedder.isExcerpt(inputs) ? new EmbeddingException(kind, "refused") : null;
 
         cluster.assertConverged();
         assertThat(cluster.embedder.embeddedTexts).hasSize(2000);
@@ -457,9 +488,10 @@ class DegradedEmbedderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"INPUT", "CONFIGURATION"})
-    void refusedChunkWhoseProbesAreRefusedStopsNoOtherWorkspace(Kind kind) {
-        cluster.embedder.faults =
-                inputs -> isProbe(inputs) || hasFailingInput(inputs) ? new EmbeddingException(kind, "refused") : null;
+    void refusedChunkWhoseExcerptsAreRefusedStopsNoOtherWorkspace(Kind kind) {
+        cluster.embedder.faults = inputs -> cluster.embedder.isExcerpt(inputs) || hasFailingInput(inputs)
+                ? new EmbeddingException(kind, "refused")
+                : null;
         putFailingPage(1);
         cluster.runFor(120_000);
 
@@ -471,7 +503,7 @@ class DegradedEmbedderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"INPUT", "CONFIGURATION"})
-    void ownerWhoseCallsAreRefusedSendsNoChunkWhileItsPeerEmbeds(Kind kind) {
+    void ownerWhoseCallsAreRefusedOnlyTestsItsEmbedderWhileItsPeerEmbeds(Kind kind) {
         ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
         ownerEmbedder.faults = _ -> new EmbeddingException(kind, "refused");
         restartOwner(ownerEmbedder);
@@ -480,11 +512,11 @@ class DegradedEmbedderTest {
         ownerEmbedder.calls.clear();
 
         assertThat(countLateEdits(100)).isZero();
-        assertThat(ownerEmbedder.calls).isNotEmpty().allMatch(DegradedEmbedderTest::isProbe);
+        assertThat(ownerEmbedder.calls).hasSizeBetween(1, 100).allMatch(inputs -> inputs.size() == 1);
     }
 
     @Test
-    void refusedChunkWhoseProbesAreRefusedStopsNoOtherPageOfItsWorkspace() {
+    void refusedChunkWhoseExcerptsAreRefusedStopsNoOtherPageOfItsWorkspace() {
         EmbeddingException refusal = new EmbeddingException(Kind.CONFIGURATION, "refused");
         cluster.embedder.faults = _ -> refusal;
         cluster.getReplica(2).node.kill();
@@ -494,7 +526,8 @@ class DegradedEmbedderTest {
         cluster.importDocuments("w", 29, 1);
         cluster.runFor(45_000);
 
-        cluster.embedder.faults = inputs -> isProbe(inputs) || hasFailingInput(inputs) ? refusal : null;
+        cluster.embedder.faults =
+                inputs -> cluster.embedder.isExcerpt(inputs) || hasFailingInput(inputs) ? refusal : null;
         cluster.runFor(600_000);
 
         assertThat(cluster.listHashes(1, "w")).hasSize(30);
@@ -510,7 +543,8 @@ class DegradedEmbedderTest {
         cluster.importDocuments("w", 30, 1);
         cluster.runFor(outageSeconds * 1000L);
 
-        cluster.embedder.faults = inputs -> isProbe(inputs) || hasFailingInput(inputs) ? refusal : null;
+        cluster.embedder.faults =
+                inputs -> cluster.embedder.isExcerpt(inputs) || hasFailingInput(inputs) ? refusal : null;
         cluster.runFor(600_000);
 
         assertThat(cluster.listHashes(1, "w")).hasSize(30);
@@ -519,20 +553,18 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("A probe that fails as in an outage starts no trial")
-    void serverThatAnswersOnlyProbesWithStatus500EmbedsAgainAfterAnOutage() {
+    void serverThatAnswersOnlyExcerptsWithStatus500EmbedsAgainAfterAnOutage() {
         EmbeddingException failure = new EmbeddingException(Kind.INPUT, "failed", null, 500);
         cluster.embedder.faults = _ -> failure;
         cluster.importDocuments("w", 10, 4);
         cluster.runFor(90_000);
 
-        cluster.embedder.faults = inputs -> isProbe(inputs) ? failure : null;
+        cluster.embedder.faults = inputs -> cluster.embedder.isExcerpt(inputs) ? failure : null;
 
         cluster.assertConverged();
     }
 
     @Test
-    @ExpectedToFail("Each short probe succeeds, so the owner never counts its embedder as unavailable")
     void followerEmbedsWhileOnlyLongCallsOfTheOwnerFail() {
         ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
         ownerEmbedder.faults = inputs ->
@@ -547,7 +579,6 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("The backoff of a workspace holds only the chunks of pages that have failed")
     void newPagesOfAWorkspaceWithRecentCrashesCrashTheServerRarely() {
         crashOnFailingInputs();
         for (int index = 0; index < 60; index++) {
@@ -570,10 +601,6 @@ class DegradedEmbedderTest {
                 ownerEmbedder);
         owner.handle.shard = cluster.getReplica(2).handle.shard;
         owner.openStore();
-    }
-
-    private static boolean isProbe(List<String> inputs) {
-        return RefusalCheck.isProbeText(ByteString.copyFromUtf8(inputs.getFirst()));
     }
 
     private void crashOnFailingInputs() {

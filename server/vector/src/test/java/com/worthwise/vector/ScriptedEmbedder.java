@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
-import com.worthwise.embedder.RefusalCheck;
+import com.worthwise.embedder.Excerpts;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,7 +25,7 @@ final class ScriptedEmbedder implements Embedder {
     /** The inputs of every call, in order of arrival. */
     final List<List<String>> calls = new ArrayList<>();
 
-    /** The inputs of the calls that succeeded, without probes. */
+    /** The inputs of the calls that succeeded, without excerpts of failed inputs. */
     final List<String> embeddedTexts = new ArrayList<>();
 
     String model = "scripted";
@@ -34,17 +36,27 @@ final class ScriptedEmbedder implements Embedder {
     Supplier<Duration> serviceTime = () -> Duration.ZERO;
 
     int workerCount = 1;
+    int knownInputLimitBytes = Integer.MAX_VALUE;
 
     /** Returns the failure of a call, or null. */
     Function<List<String>, EmbeddingException> faults = _ -> null;
 
     private final Simulation simulation;
     private final List<Runnable> stalledCalls = new ArrayList<>();
+    private final Set<String> failedInputs = new HashSet<>();
     private boolean stalled;
     private final PriorityQueue<Long> workerFreeNanos = new PriorityQueue<>();
 
     ScriptedEmbedder(Simulation simulation) {
         this.simulation = simulation;
+    }
+
+    /** Returns true if {@code inputs} is only a few characters of a longer input that has failed. */
+    boolean isExcerpt(List<String> inputs) {
+        String first = inputs.getFirst();
+        return inputs.size() == 1
+                && first.length() <= Excerpts.MAX_CODE_POINT_COUNT
+                && failedInputs.stream().anyMatch(input -> input.length() > first.length() && input.contains(first));
     }
 
     void stallCalls() {
@@ -66,10 +78,11 @@ final class ScriptedEmbedder implements Embedder {
         Runnable completion = () -> {
             EmbeddingException failure = faults.apply(inputs);
             if (failure != null) {
+                failedInputs.addAll(inputs);
                 result.completeExceptionally(failure);
                 return;
             }
-            if (!RefusalCheck.isProbeText(texts.getFirst())) {
+            if (!isExcerpt(inputs)) {
                 embeddedTexts.addAll(inputs);
             }
             result.complete(inputs.stream().map(embedding).toList());
@@ -84,6 +97,11 @@ final class ScriptedEmbedder implements Embedder {
             simulation.schedule(latency.plusNanos(busyUntilNanos - simulation.getNowNanos()), completion);
         }
         return result;
+    }
+
+    @Override
+    public boolean exceedsInputLimit(ByteString text) {
+        return text.size() > knownInputLimitBytes;
     }
 
     @Override

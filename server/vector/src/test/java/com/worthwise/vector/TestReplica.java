@@ -43,7 +43,8 @@ final class TestReplica implements ReadAdmission {
             VectorTables.VECTORS,
             VectorTables.SAMPLES,
             VectorTables.PENDING,
-            VectorTables.REJECTED);
+            VectorTables.REJECTED,
+            VectorTables.PROVISIONAL);
     private static final int MAX_BATCH_SIZE = 500;
 
     final SimulatedNode node;

@@ -9,13 +9,13 @@ import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
+import io.micrometer.core.instrument.Gauge;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One vector node owns a rejected chunk, and follows a busy shard of the other. */
 class EmbedderAlarmTest {
@@ -29,7 +29,6 @@ class EmbedderAlarmTest {
     }
 
     @Test
-    @ExpectedToFail("The detector counts the pending chunks of followed shards, for which the node makes no call")
     void rejectedChunkWithARetryAfterReportsNoOutage() {
         assertNoOutageReported(Map.of("retry-after", "30"));
     }
@@ -53,14 +52,14 @@ class EmbedderAlarmTest {
                 .findFirst()
                 .orElseThrow();
         SimulatedNode owner = cluster.findProcess(getVectorOwner("idle"));
-        EmbedderOutageDetector detector = new EmbedderOutageDetector(owner.getMeterRegistry(), Duration.ofSeconds(30));
+        Gauge outage = owner.getMeterRegistry()
+                .get("worthwise.vector.embedding.outage")
+                .gauge();
 
         for (int index = 0; index < 2500; index++) {
             putPage(busyId, "page" + index, "edit " + index);
             cluster.waitFor(Duration.ofMillis(20));
-            assertThat(detector.detectOutage(owner.getClock().getMonotonicMillis()))
-                    .as("embedder_failing")
-                    .isFalse();
+            assertThat(outage.value()).as("embedder_failing").isZero();
         }
     }
 

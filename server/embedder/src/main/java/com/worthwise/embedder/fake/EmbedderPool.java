@@ -1,8 +1,6 @@
 package com.worthwise.embedder.fake;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.embedder.RefusalCheck;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.http.HttpResponse;
@@ -168,10 +166,8 @@ final class EmbedderPool {
             vectors.add(FakeEmbedding.embedText(input, 0, input.length, dimensions));
         }
         for (byte[] input : request.inputs()) {
-            if (!RefusalCheck.isProbeText(UnsafeByteOperations.unsafeWrap(input))) {
-                inputCount.increment();
-                inputBytes.add(input.length);
-            }
+            inputCount.increment();
+            inputBytes.add(input.length);
         }
         if (random.nextDouble() < faults.nanRate()) {
             vectors.getLast()[0] = Float.NaN;

@@ -10,6 +10,7 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.gateway.search.FreshnessReader;
+import com.worthwise.gateway.search.FreshnessReport;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
@@ -17,6 +18,7 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;
+import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
@@ -76,12 +78,27 @@ public final class ReadApi {
                     requireLive(workspace);
                     return freshnessReader
                             .readFreshness(workspaceKey, check)
-                            .thenApply(freshness -> JsonOutput.createResponse(200, json -> {
-                                json.writeNumberField("document_count", workspace.getDocumentCount());
-                                json.writeNumberField("chunk_count", workspace.getChunkCount());
-                                freshness.writeField(json);
-                            }));
+                            .thenCompose(freshness -> freshnessReader
+                                    .listRejectedDocuments(workspaceKey, freshness)
+                                    .thenApply(rejected -> createWorkspaceResponse(workspace, freshness, rejected)));
                 });
+    }
+
+    private static HttpResponse createWorkspaceResponse(
+            WorkspaceState workspace, FreshnessReport freshness, List<RejectedDocument> rejectedDocuments) {
+        return JsonOutput.createResponse(200, json -> {
+            json.writeNumberField("document_count", workspace.getDocumentCount());
+            json.writeNumberField("chunk_count", workspace.getChunkCount());
+            freshness.writeField(json);
+            json.writeArrayFieldStart("rejected_documents");
+            for (RejectedDocument document : rejectedDocuments) {
+                json.writeStartObject();
+                json.writeStringField("document_id", Keys.getDocumentId(document.getDocumentKey()));
+                json.writeNumberField("chunk_count", document.getChunkCount());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
     }
 
     /** Reserves the memory before the document arrives, and asks again if the document is larger. */

@@ -3,7 +3,7 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
-import com.worthwise.embedder.RefusalCheck;
+import com.worthwise.embedder.Excerpts;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.runtime.Clock;
@@ -22,11 +22,20 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
  * input cannot fail the others twice.
+ *
+ * <p>A server that refuses one query can answer as one that is down. So a query counts as refused only after several rounds, in
+ * which round {@code r} has {@code r} failures of the query and then {@code r} successes of an excerpt of it. A server that fails at
+ * random passes four rounds with a probability of at most 2^-20, and one that fails periodically never does.
  */
 final class QueryEmbedder {
     private static final int MAX_CONCURRENT_CALL_COUNT = 64;
     private static final long FIRST_RETRY_DELAY_MILLIS = 5;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
+
+    private static final int REFUSAL_ROUND_COUNT = 4;
+
+    /** Fewer rounds suffice if the response names the query's length. */
+    private static final int NAMED_REFUSAL_ROUND_COUNT = 2;
 
     private final Embedder embedder;
     private final Clock clock;
@@ -39,7 +48,10 @@ final class QueryEmbedder {
     private static final class Query {
         final ByteString text;
         final CompletableFuture<float[]> vector = new CompletableFuture<>();
-        final RefusalCheck refusalCheck = new RefusalCheck();
+        int requiredRoundCount;
+        int round = 1;
+        int roundCallCount;
+        int failedExcerptCount;
         long retryDelayMillis;
         volatile String lastError = "no response";
 
@@ -47,8 +59,12 @@ final class QueryEmbedder {
             this.text = text;
         }
 
-        ByteString getNextInput(Clock clock) {
-            return refusalCheck.isProbeDue() ? RefusalCheck.createProbeText(clock) : text;
+        ByteString getNextInput() {
+            return isExcerptDue() ? Excerpts.selectExcerpt(text, failedExcerptCount) : text;
+        }
+
+        boolean isExcerptDue() {
+            return roundCallCount >= round;
         }
 
         boolean isRetry() {
@@ -111,33 +127,34 @@ final class QueryEmbedder {
     }
 
     private void sendBatch(List<Query> batch) {
-        embedder.embedTexts(
-                        batch.stream().map(query -> query.getNextInput(clock)).toList())
-                .whenComplete((vectors, failure) -> {
-                    boolean backlogged;
-                    synchronized (this) {
-                        backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
-                    }
-                    for (int index = 0; index < batch.size(); index++) {
-                        if (failure == null) {
-                            handleVector(batch.get(index), vectors.get(index));
-                        } else {
-                            handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
-                        }
-                    }
-                    if (backlogged) {
-                        trigger.requestFlush();
-                    }
-                });
+        embedder.embedTexts(batch.stream().map(Query::getNextInput).toList()).whenComplete((vectors, failure) -> {
+            boolean backlogged;
+            synchronized (this) {
+                backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
+            }
+            for (int index = 0; index < batch.size(); index++) {
+                if (failure == null) {
+                    handleVector(batch.get(index), vectors.get(index));
+                } else {
+                    handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
+                }
+            }
+            if (backlogged) {
+                trigger.requestFlush();
+            }
+        });
     }
 
     private void handleVector(Query query, float[] vector) {
-        if (!query.refusalCheck.isProbeDue()) {
+        if (!query.isExcerptDue()) {
             query.vector.complete(vector);
             return;
         }
-        query.refusalCheck.recordProbeSuccess();
-        if (query.refusalCheck.isRefusalConfirmed()) {
+        if (++query.roundCallCount == 2 * query.round) {
+            query.round++;
+            query.roundCallCount = 0;
+        }
+        if (query.round > query.requiredRoundCount) {
             query.vector.completeExceptionally(new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "the embedder refuses this query and accepts others: " + query.lastError));
@@ -149,19 +166,22 @@ final class QueryEmbedder {
     private void handleFailure(Query query, boolean alone, Throwable failure) {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
-                || (query.refusalCheck.isProbeDue() && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
+                || (query.isExcerptDue() && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
             query.vector.completeExceptionally(query.createError());
             return;
         }
         // A content filter answers as a server does to a wrong key.
         if (alone && exception.getKind() != EmbeddingException.Kind.RETRYABLE) {
-            if (!query.refusalCheck.isProbeDue()) {
-                query.refusalCheck.recordInputFailure(exception.getKind());
+            if (!query.isExcerptDue()) {
+                query.requiredRoundCount = exception.namesLength() ? NAMED_REFUSAL_ROUND_COUNT : REFUSAL_ROUND_COUNT;
+                query.roundCallCount++;
                 query.retryDelayMillis = Math.max(1, query.retryDelayMillis);
                 enqueueQuery(query);
                 return;
             }
-            query.refusalCheck.resetOutcomes();
+            query.round = 1;
+            query.roundCallCount = 0;
+            query.failedExcerptCount++;
         }
         query.retryDelayMillis =
                 Math.clamp(2 * query.retryDelayMillis, FIRST_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);

@@ -171,7 +171,7 @@ final class BacklogComparison {
             for (PendingChunk chunk : document.getChunks()) {
                 PulledVector result = results.get(chunk.getHash());
                 if (result != null && result.getStatus() == PulledVector.Status.FOUND) {
-                    vectors.add(new VectorSink.ChunkVector(chunk, result.getCode()));
+                    vectors.add(VectorSink.ChunkVector.fromPeer(chunk, result));
                 } else if (result != null) {
                     VectorPuller.adoptAge(chunk, result);
                 }

@@ -1,7 +1,6 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.vector.embedding.EmbeddingScheduler.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +17,7 @@ final class CallSlots {
 
     private final ConcurrencyLimit concurrencyLimit;
     private final int maxCallCount;
-    private final List<Call> calls = new ArrayList<>();
+    private final List<EmbedderCall> calls = new ArrayList<>();
 
     CallSlots(ConcurrencyLimit concurrencyLimit, int maxCallCount) {
         this.concurrencyLimit = concurrencyLimit;
@@ -29,22 +28,26 @@ final class CallSlots {
         return calls.size();
     }
 
-    void addCall(Call call) {
+    void addCall(EmbedderCall call) {
         calls.add(call);
     }
 
-    /** Call it before {@link #removeCall}. The later calls may have waited for {@code call} in the server's queue, so they do not hang. */
-    void recordSuccess(Call call, long nowMillis) {
-        calls.subList(calls.indexOf(call) + 1, calls.size())
-                .forEach(later -> later.progressMillis().set(nowMillis));
+    /**
+     * Call it before {@link #removeCall}. The later calls may have waited for {@code call} in the server's queue, so they do not
+     * hang. Returns true if one of them is expected to succeed.
+     */
+    boolean recordSuccess(EmbedderCall call, long nowMillis) {
+        List<EmbedderCall> laterCalls = calls.subList(calls.indexOf(call) + 1, calls.size());
+        laterCalls.forEach(later -> later.progressMillis = nowMillis);
+        return laterCalls.stream().anyMatch(EmbedderCall::isExpectedToSucceed);
     }
 
-    void removeCall(Call call) {
+    void removeCall(EmbedderCall call) {
         calls.remove(call);
     }
 
     boolean hasSharedSlot() {
-        int suspectSlotCount = calls.stream().anyMatch(Call::suspect) ? 1 : 0;
+        int suspectSlotCount = calls.stream().anyMatch(EmbedderCall::isSuspect) ? 1 : 0;
         int minReservedCount = Math.max(maxCallCount / RESERVED_SHARE_DIVISOR, maxCallCount > 2 ? suspectSlotCount : 0);
         return calls.size() < Math.min(maxCallCount - minReservedCount, concurrencyLimit.getLimit() + suspectSlotCount);
     }
@@ -55,13 +58,13 @@ final class CallSlots {
         int limit = Math.max(2, concurrencyLimit.getLimit());
         return blockingCount > 0
                 && calls.size() < Math.min(maxCallCount, limit + blockingCount)
-                && calls.stream().filter(Call::reserved).count() < limit;
+                && calls.stream().filter(call -> call.reserved).count() < limit;
     }
 
     Set<ByteString> listBlockingWorkspaces(long nowMillis) {
         return calls.stream()
                 .filter(call -> isBlocking(call, nowMillis))
-                .flatMap(call -> call.tasks().stream())
+                .flatMap(call -> call.tasks.stream())
                 .map(EmbeddingTask::getWorkspaceKey)
                 .collect(Collectors.toSet());
     }
@@ -70,16 +73,16 @@ final class CallSlots {
     long findNextOverdueMillis(long nowMillis) {
         return calls.stream()
                 .filter(call -> !isBlocking(call, nowMillis))
-                .mapToLong(call -> call.progressMillis().get() + concurrencyLimit.getOverdueMillis())
+                .mapToLong(call -> call.progressMillis + concurrencyLimit.getOverdueMillis())
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
-    boolean isOverdue(Call call, long nowMillis) {
-        return nowMillis - call.progressMillis().get() >= concurrencyLimit.getOverdueMillis();
+    boolean isOverdue(EmbedderCall call, long nowMillis) {
+        return nowMillis - call.progressMillis >= concurrencyLimit.getOverdueMillis();
     }
 
-    private boolean isBlocking(Call call, long nowMillis) {
-        return call.suspect() || isOverdue(call, nowMillis);
+    private boolean isBlocking(EmbedderCall call, long nowMillis) {
+        return call.isSuspect() || isOverdue(call, nowMillis);
     }
 }

@@ -2,154 +2,156 @@ package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.runtime.timing.RetryPolicy;
+import com.worthwise.vector.pending.FailureHistory;
+import com.worthwise.vector.pending.RetryQueue;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the suspect tasks of a workspace whose inputs seem to crash the embedder. With a backoff for each task alone, many of
- * them would keep it down. The lock of the {@link EmbeddingScheduler} guards it.
+ * Delays the chunks of a workspace whose calls are repeatedly followed by an outage. With a backoff for each chunk alone, a page
+ * of many such chunks would keep the server down. The lock of the {@link EmbeddingScheduler} guards it.
  */
 final class CrashBackoff {
-    static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(1000, 60_000);
-
-    /** A server that fails calls at random seldom fails probes for this long. */
+    /** A server that fails calls at random seldom fails all of them for this long. */
     private static final long MIN_OUTAGE_MILLIS = 1000;
 
-    private static final long REJECTED_RETRY_DELAY_MILLIS =
-            Duration.ofMinutes(10).toMillis();
-    private static final long MAX_DELAY_MILLIS = REJECTED_RETRY_DELAY_MILLIS / 2;
+    private static final long EXPIRY_MILLIS = RetryQueue.BACKOFF.maxDelay().toMillis();
+    private static final long MAX_DELAY_MILLIS = EXPIRY_MILLIS / 2;
+    private static final int MAX_DELAY_SHIFT = 4;
 
-    /** All nodes see the same recovery. With equal delays, one's harmless chunks would be sent together with another's harmful ones. */
-    private static final int MAX_JITTER_MILLIS = 1000;
+    /** All nodes see the same recovery. Without jitter, one's harmless chunks would be sent together with another's harmful ones. */
+    private static final int MAX_JITTER_MILLIS = 2500;
 
-    private static final int MAX_OUTAGE_SHIFT = 4;
-    private static final long NO_OUTAGE = Long.MAX_VALUE;
+    /** During an outage, delayed chunks stay delayed for at most this time, after which they may test the server. */
+    private static final long MAX_OUTAGE_DELAY_MILLIS = 60_000;
 
-    /** In the order of their last recovery. */
-    private final SequencedMap<ByteString, Crashes> crashesByWorkspace = new LinkedHashMap<>();
+    /** From this many crashes of a workspace on, they are no coincidence. */
+    private static final int CONFIRMED_CRASH_COUNT = 3;
 
-    /** The tasks that have failed since the last success, in calls that began while the server worked. */
-    private final List<EmbeddingTask> failedTasks = new ArrayList<>();
+    private static final int CONFIRMED_SOLO_CRASH_COUNT = 2;
 
-    private long outageStartMillis = NO_OUTAGE;
+    private final Map<ByteString, Crashes> crashesByWorkspace = new HashMap<>();
 
-    private long lastFailureMillis;
+    /** The suspect calls of single workspaces that began while the server worked, and have failed since the last success. */
+    private final List<EmbedderCall> failedCalls = new ArrayList<>();
 
-    /** {@code suspectHashes} has the chunks whose calls preceded a crash, and that have not been embedded since. */
-    private record Crashes(int count, long recoveryMillis, long outageMillis, Set<ChunkHash> suspectHashes) {
-        /** One outage can be a coincidence, so only later delays depend on the time that the server takes to restart. */
-        long computeDelayMillis() {
-            long scaledMillis = count == 1 ? 0 : outageMillis << Math.min(count - 1, MAX_OUTAGE_SHIFT);
-            return Math.clamp(scaledMillis, RETRY_POLICY.getDelay(count).toMillis(), MAX_DELAY_MILLIS);
-        }
+    private long lastFailureMillis = Long.MIN_VALUE;
+    private boolean outageObserved;
+
+    /** The outages that followed calls of one workspace. */
+    private static final class Crashes {
+        /** The chunks of those calls that have not been embedded since. */
+        final Map<ChunkHash, ByteString> documentKeysByChunk = new HashMap<>();
+
+        int count;
+        long lastCrashMillis;
+        long resumeMillis;
+
+        /** True if several documents have crashed the server, so that new ones may do so too. */
+        boolean coversWorkspace;
     }
 
-    /** Records the failure of a suspect call of one workspace that began while the server worked. */
-    void recordFailure(List<EmbeddingTask> tasks, long nowMillis) {
-        if (outageStartMillis == NO_OUTAGE) {
-            failedTasks.addAll(tasks);
+    void recordFailure(EmbedderCall call, long nowMillis) {
+        if (!outageObserved) {
+            failedCalls.add(call);
             lastFailureMillis = nowMillis;
         }
     }
 
-    /** A server that restarts its worker may hold requests meanwhile. Call it before {@link #recordSuccess}. */
-    void recordOverdueResponse(long startMillis) {
-        if (startMillis >= lastFailureMillis) {
-            outageStartMillis = Math.min(outageStartMillis, startMillis);
-        }
+    /** Records that a server test has failed. */
+    void recordOutage() {
+        outageObserved = true;
     }
 
-    void recordOutage(long nowMillis) {
-        if (outageStartMillis != NO_OUTAGE) {
-            return;
-        }
-        outageStartMillis = nowMillis;
-        for (EmbeddingTask task : failedTasks) {
-            if (!task.inFlight) {
-                // Halving the batch would cost a crash for each step.
-                task.isolationSize = 1;
-                task.recordOutage();
+    /** An {@code overdue} response counts as an outage, because a server may hold requests while it restarts its worker. */
+    void recordSuccess(EmbedderCall call, boolean overdue, long nowMillis) {
+        // The server may have accepted an earlier call before it crashed.
+        if (call.startMillis >= lastFailureMillis) {
+            if ((outageObserved || overdue) && lastFailureMillis <= nowMillis - MIN_OUTAGE_MILLIS) {
+                attributeOutage(nowMillis);
             }
+            failedCalls.clear();
+            outageObserved = false;
         }
-    }
-
-    void recordSuccess(long startMillis, long nowMillis) {
-        if (startMillis < lastFailureMillis) {
-            // The server may have accepted that call before it crashed.
-            return;
-        }
-        if (outageStartMillis <= nowMillis - MIN_OUTAGE_MILLIS) {
-            failedTasks.stream().map(EmbeddingTask::getWorkspaceKey).distinct().forEach(workspaceKey -> {
-                Crashes previous = crashesByWorkspace.get(workspaceKey);
-                crashesByWorkspace.putLast(
-                        workspaceKey,
-                        new Crashes(
-                                previous == null ? 1 : previous.count + 1,
-                                nowMillis,
-                                nowMillis - outageStartMillis,
-                                previous == null ? new HashSet<>() : previous.suspectHashes));
-            });
-            for (EmbeddingTask task : failedTasks) {
-                Objects.requireNonNull(crashesByWorkspace.get(task.getWorkspaceKey()))
-                        .suspectHashes
-                        .add(task.chunk.getHash());
+        if (!crashesByWorkspace.isEmpty()) {
+            for (EmbeddingTask task : call.tasks) {
+                Crashes crashes = crashesByWorkspace.get(task.getWorkspaceKey());
+                if (crashes != null && task.outcome != null) {
+                    crashes.documentKeysByChunk.remove(task.chunk.getHash());
+                }
             }
-        }
-        failedTasks.clear();
-        outageStartMillis = NO_OUTAGE;
-    }
-
-    /** Removes the crashes of a workspace once every chunk that could have caused them has been embedded. */
-    void removeEmbeddedSuspects(List<EmbeddingTask> tasks) {
-        if (crashesByWorkspace.isEmpty()) {
-            return;
-        }
-        for (EmbeddingTask task : tasks) {
-            Crashes crashes = crashesByWorkspace.get(task.getWorkspaceKey());
-            if (crashes != null
-                    && task.code != null
-                    && crashes.suspectHashes.remove(task.chunk.getHash())
-                    && crashes.suspectHashes.isEmpty()) {
-                crashesByWorkspace.remove(task.getWorkspaceKey());
-            }
+            crashesByWorkspace
+                    .values()
+                    .removeIf(crashes -> crashes.documentKeysByChunk.isEmpty() || hasExpired(crashes, nowMillis));
         }
     }
 
-    void removeExpiredCrashes(long nowMillis) {
-        SequencedCollection<Crashes> crashes = crashesByWorkspace.sequencedValues();
-        while (!crashes.isEmpty() && nowMillis - crashes.getFirst().recoveryMillis >= REJECTED_RETRY_DELAY_MILLIS) {
-            crashes.removeFirst();
-        }
+    /** Returns true if {@code task} is of a document or workspace that has recently crashed the server. */
+    boolean coversTask(EmbeddingTask task) {
+        return findCrashes(task) != null;
     }
 
-    /** While this is true, the workspace should have one suspect call at a time, and none for a rejected chunk. */
-    boolean hasRecentCrash(ByteString workspaceKey) {
-        return crashesByWorkspace.containsKey(workspaceKey);
-    }
-
-    /** Returns true if {@code task} may just have crashed the server again, which no other call has shown yet. */
-    boolean isOutcomeUnknown(EmbeddingTask task) {
-        return hasRecentCrash(task.getWorkspaceKey()) && failedTasks.contains(task);
-    }
-
-    /** Returns the time before which no suspect task of the workspace should be sent. */
-    long getResumeMillis(ByteString workspaceKey) {
+    boolean hasRecentCrash(ByteString workspaceKey, long nowMillis) {
         Crashes crashes = crashesByWorkspace.get(workspaceKey);
-        if (crashes == null) {
+        return crashes != null && !hasExpired(crashes, nowMillis);
+    }
+
+    /** Returns the time before which {@code task} must not be sent. It can be later once that time has come. */
+    long getResumeMillis(EmbeddingTask task, long nowMillis) {
+        Crashes crashes = findCrashes(task);
+        if (crashes == null || task.crashesServer()) {
             return Long.MIN_VALUE;
         }
-        long seed = crashes.recoveryMillis + workspaceKey.asReadOnlyByteBuffer().getLong();
-        return crashes.recoveryMillis
-                + crashes.computeDelayMillis()
-                + Math.floorMod(HashCommon.mix(seed), MAX_JITTER_MILLIS);
+        boolean recoveryAwaited = !failedCalls.isEmpty() && nowMillis - lastFailureMillis < MAX_OUTAGE_DELAY_MILLIS;
+        return recoveryAwaited ? Math.max(crashes.resumeMillis, nowMillis + 1) : crashes.resumeMillis;
+    }
+
+    private @Nullable Crashes findCrashes(EmbeddingTask task) {
+        Crashes crashes = crashesByWorkspace.isEmpty() ? null : crashesByWorkspace.get(task.getWorkspaceKey());
+        return crashes != null
+                        && (crashes.coversWorkspace || crashes.documentKeysByChunk.containsValue(task.getDocumentKey()))
+                ? crashes
+                : null;
+    }
+
+    private void attributeOutage(long nowMillis) {
+        Set<EmbeddingTask> soloTasks = new LinkedHashSet<>();
+        for (EmbedderCall call : failedCalls) {
+            EmbeddingTask first = call.tasks.getFirst();
+            Crashes crashes = crashesByWorkspace.computeIfAbsent(first.getWorkspaceKey(), _ -> new Crashes());
+            if (crashes.count == 0 || crashes.lastCrashMillis < nowMillis) {
+                crashes.count++;
+                crashes.lastCrashMillis = nowMillis;
+                // One outage can be a coincidence, so only later delays depend on the time that a restart takes.
+                long scaledMillis = (nowMillis - lastFailureMillis) << Math.min(crashes.count - 1, MAX_DELAY_SHIFT);
+                crashes.resumeMillis = nowMillis
+                        + (crashes.count == 1 ? 0 : Math.min(scaledMillis, MAX_DELAY_MILLIS))
+                        + Math.floorMod(
+                                HashCommon.mix(nowMillis + first.chunk.getHash().low()), MAX_JITTER_MILLIS);
+            }
+            for (EmbeddingTask task : call.tasks) {
+                crashes.documentKeysByChunk.put(task.chunk.getHash(), task.getDocumentKey());
+                // Halving the batch would cost a crash for each step.
+                task.getOrCreateHistory(nowMillis).maxBatchSize = 1;
+            }
+            boolean confirmed = crashes.count >= CONFIRMED_CRASH_COUNT;
+            crashes.coversWorkspace = confirmed
+                    && Set.copyOf(crashes.documentKeysByChunk.values()).size() > 1;
+            if (call.tasks.size() == 1 && soloTasks.add(first)) {
+                FailureHistory history = first.getOrCreateHistory(nowMillis);
+                history.crashCount++;
+                history.crashesServer = confirmed && history.crashCount >= CONFIRMED_SOLO_CRASH_COUNT;
+            }
+        }
+    }
+
+    private static boolean hasExpired(Crashes crashes, long nowMillis) {
+        return nowMillis - crashes.lastCrashMillis >= EXPIRY_MILLIS;
     }
 }

@@ -29,13 +29,14 @@ import org.slf4j.LoggerFactory;
  * replica that is not the owner embeds only while no peer ahead of it, in the order owner first, does.
  * It keeps probing those peers, and an owner that hears of the substitution takes over again.
  *
- * <p>A replica whose node has long failed to use the embedder acts as a follower, so that a peer substitutes for it.
+ * <p>A replica whose node cannot use the embedder acts as a follower for as long as a peer can substitute for it.
  */
 final class PeerGroup {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerGroup.class);
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration PAUSE_MARGIN = Duration.ofSeconds(1);
+    private static final long MIN_REPETITION_DELAY_MILLIS = 1000;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** What this replica does about a chunk that no peer has. */
@@ -61,6 +62,11 @@ final class PeerGroup {
     private long reclaimedVersion;
     private long ownerSilentSinceMillis = NEVER;
     private long ownerActiveMillis = Long.MIN_VALUE;
+    private long modeStartMillis;
+    private long lastPullGeneration;
+
+    /** The applied version when the node's embedder began to fail, or {@link #NEVER} while it works. */
+    private long outageVersion = NEVER;
 
     /** {@code changeListener} runs when the mode has changed or a peer's state may allow more work. */
     PeerGroup(EmbeddingContext context, ReplicaHandle replica, Runnable changeListener) {
@@ -103,7 +109,39 @@ final class PeerGroup {
     boolean mayEmbedChunk(PendingChunk chunk) {
         return isEmbedding()
                 && (chunk.getPeerCheckGeneration() == generation
-                        || (mode == Mode.OWNER && chunk.getAge().version() > peerAppliedVersion && !isTakingOver()));
+                        || (mode == Mode.OWNER
+                                && !chunk.isRetry()
+                                && chunk.getAge().version() > peerAppliedVersion
+                                && !isTakingOver()));
+    }
+
+    /** Returns true if this replica is the owner, and leaves its work to a peer because its own embedder fails. */
+    boolean hasHandedOver() {
+        return mode == Mode.FOLLOWER && outageVersion != NEVER && replica.isOwner();
+    }
+
+    void recordPulledVector() {
+        lastPullGeneration = generation;
+    }
+
+    /** Returns true if a peer has supplied a vector since the last change of mode, which shows that its embedder works. */
+    boolean hasPulledVector() {
+        return lastPullGeneration == generation;
+    }
+
+    /** Returns true if this replica has had time to see its own calls hang, so that it may repeat those that hang at a peer. */
+    boolean mayRepeatHangingCalls() {
+        return clock.getMonotonicMillis() - modeStartMillis >= MIN_REPETITION_DELAY_MILLIS
+                && context.scheduler().isResponsive();
+    }
+
+    /** Returns true if this replica would embed in place of a peer. */
+    boolean canSubstitute() {
+        return mode != Mode.RETIRED && !isEmbedderFailing() && isEligibleToEmbed();
+    }
+
+    boolean isEmbedderFailing() {
+        return context.scheduler().isFailing();
     }
 
     /** Returns the peers to ask for vectors, in order. */
@@ -145,9 +183,18 @@ final class PeerGroup {
         if (ownerChanged) {
             ownerSilentSinceMillis = NEVER;
         }
+        if (!isEmbedderFailing()) {
+            outageVersion = NEVER;
+        } else if (outageVersion == NEVER) {
+            outageVersion = replica.getAppliedVersion();
+            peers.forEach(peer -> peer.canSubstitute = false);
+        }
+        if (isSeekingSubstitute()) {
+            peers.forEach(this::scheduleProbe);
+        }
         if (replica.getState() == StoreReplicaStatus.State.RETIRED) {
             changeMode(Mode.RETIRED);
-        } else if (context.scheduler().health.isUnavailable()) {
+        } else if (hasBetterPeer()) {
             changeMode(Mode.FOLLOWER);
         } else if (replica.isOwner() && replica.getShard().getEpoch() >= fencingEpoch) {
             changeMode(Mode.OWNER);
@@ -205,24 +252,40 @@ final class PeerGroup {
                         .skip(1)
                         .filter(peer -> peer.ahead && peer.isReachable())
                         .count();
-        long timeoutMillis = turnCount * context.ownerTimeout().toMillis();
+        // An owner that hands its work over is not waited for.
+        boolean handedOver = !peers.isEmpty() && peers.getFirst().hasHandedOver();
+        long timeoutMillis =
+                (turnCount - (handedOver ? 1 : 0)) * context.ownerTimeout().toMillis();
         if (mode == Mode.FOLLOWER
-                && replica.hasCaughtUp()
-                && mayUseEmbedder()
-                && replica.getShard().getEpoch() >= fencingEpoch
-                && peers.stream().noneMatch(peer -> peer.modelMismatched)
+                && isEligibleToEmbed()
+                && !hasBetterPeer()
                 && clock.getMonotonicMillis() - ownerSilentSinceMillis >= timeoutMillis) {
-            context.metrics().ownerTimeouts.increment();
+            context.metrics().ownerTimeouts.increment(handedOver ? 0 : 1);
             substitutionVersion = replica.getAppliedVersion();
             changeMode(Mode.SUBSTITUTE);
         }
     }
 
-    /** A trial never takes the work from a peer that embeds. */
-    private boolean mayUseEmbedder() {
-        EmbedderHealth health = context.scheduler().health;
-        return !health.isUnavailable()
-                || (health.isInTrial() && peers.stream().noneMatch(peer -> peer.embedding && !hasTimedOut(peer)));
+    private boolean isEligibleToEmbed() {
+        return replica.hasCaughtUp()
+                && replica.getShard().getEpoch() >= fencingEpoch
+                && peers.stream().noneMatch(peer -> peer.modelMismatched);
+    }
+
+    /** Returns true if this node's embedder fails, and a peer can embed the chunks instead. */
+    private boolean hasBetterPeer() {
+        return outageVersion != NEVER && peers.stream().anyMatch(peer -> peer.canSubstitute);
+    }
+
+    private boolean isSeekingSubstitute() {
+        return outageVersion != NEVER && (replica.isOwner() || mode == Mode.SUBSTITUTE);
+    }
+
+    private void recordSubstitute(Peer peer, boolean canSubstitute) {
+        if (peer.canSubstitute != canSubstitute) {
+            peer.canSubstitute = canSubstitute;
+            updatePeers();
+        }
     }
 
     /** Sends {@code request} to {@code peer}. {@code callback} runs on the loop, with null if the call failed. */
@@ -245,6 +308,10 @@ final class PeerGroup {
                     peer.failingSinceMillis = NEVER;
                     peer.modelMismatched = false;
                     peer.embedding = response.getEmbedding();
+                    peer.embedderFailing = response.getEmbedderFailing();
+                    // A peer that has not applied the waiting chunks cannot embed them.
+                    recordSubstitute(
+                            peer, response.getCanSubstitute() && response.getAppliedVersion() >= outageVersion);
                     callback.accept(response);
                 },
                 failure -> {
@@ -263,16 +330,20 @@ final class PeerGroup {
                     failure.getMessage());
         }
         peer.failingSinceMillis = Math.min(peer.failingSinceMillis, startMillis);
+        recordSubstitute(peer, false);
         scheduleProbe(peer);
     }
 
-    /** Probes {@code peer} soon if it is unreachable, owes an answer, or may want its work back. */
+    /** Probes {@code peer} soon if it is unreachable, owes an answer, may want its work back, or may be needed as a substitute. */
     private void scheduleProbe(Peer peer) {
         if (!peer.probeScheduled) {
             peer.probeScheduled = true;
             replica.getLoop().schedule(PROBE_INTERVAL, () -> {
                 peer.probeScheduled = false;
-                boolean due = peer.awaitingProbe || !peer.isReachable() || (mode == Mode.SUBSTITUTE && peer.ahead);
+                boolean due = peer.awaitingProbe
+                        || !peer.isReachable()
+                        || (mode == Mode.SUBSTITUTE && peer.ahead)
+                        || isSeekingSubstitute();
                 if (due && peers.contains(peer) && mode != Mode.RETIRED) {
                     probePeer(peer);
                 }
@@ -304,6 +375,7 @@ final class PeerGroup {
     private void enterMode(Mode newMode) {
         LOGGER.info("embedding mode changed: replicaId={} from={} to={}", replica.getReplicaId(), mode, newMode);
         mode = newMode;
+        modeStartMillis = clock.getMonotonicMillis();
         generation++;
         for (Peer peer : peers) {
             peer.awaitingProbe = mode == Mode.OWNER;
@@ -338,6 +410,8 @@ final class PeerGroup {
         private final Replica replica;
         private boolean ahead;
         private boolean embedding;
+        private boolean embedderFailing;
+        private boolean canSubstitute;
         private boolean awaitingProbe;
         private boolean probeScheduled;
         private boolean modelMismatched;
@@ -353,6 +427,10 @@ final class PeerGroup {
             boolean applying = response.getAppliedVersion() >= version || response.getAppliedVersion() > appliedVersion;
             appliedVersion = response.getAppliedVersion();
             return ahead && applying && response.getEmbedding();
+        }
+
+        private boolean hasHandedOver() {
+            return ahead && isReachable() && embedderFailing && !embedding;
         }
 
         private boolean isReachable() {

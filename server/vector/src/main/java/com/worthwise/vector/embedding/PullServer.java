@@ -16,13 +16,14 @@ import com.worthwise.vector.message.RequestedChunk;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingDocument;
 import com.worthwise.vector.pending.PendingSet;
-import com.worthwise.vector.pending.RejectedChunks;
+import com.worthwise.vector.pending.RetryQueue;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -155,23 +156,50 @@ public final class PullServer {
     private void answerPull(WaitingPull pull) {
         List<RequestedChunk> chunks = pull.request.getChunksList();
         List<@Nullable PulledVector> knownVectors = new ArrayList<>(chunks.size());
+        BitSet possiblySpilled = new BitSet();
+        boolean hasRetryRows = !supplier.getRetryQueue().isEmpty();
         for (int index = 0; index < chunks.size(); index++) {
-            knownVectors.add(findInMemory(chunks.get(index), pull.chunks[index]));
+            RequestedChunk chunk = chunks.get(index);
+            knownVectors.add(findInMemory(chunk, pull.chunks[index]));
+            possiblySpilled.set(
+                    index,
+                    knownVectors.getLast() == null
+                            && pendingSet.maySpillDocument(chunk.getDocumentKey(), replica.getAppliedVersion()));
         }
         PullVectorsResponse.Builder response = PullVectorsResponse.newBuilder()
                 .setAppliedVersion(replica.getAppliedVersion())
-                .setEmbedding(supplier.isEmbedding());
+                .setEmbedding(supplier.isEmbedding())
+                .setEmbedderFailing(supplier.getPeers().isEmbedderFailing())
+                .setCanSubstitute(supplier.getPeers().canSubstitute());
         Supplier<PullVectorsResponse> read = () -> {
+            // A chunk goes from pending through the retry queue to an exact vector. Reading in that order never
+            // mistakes a
+            // provisional vector for an exact one.
+            Map<ByteString, Map<ChunkHash, PendingChunk>> pendingChunksByDocument = new HashMap<>();
+            Map<Integer, RetryQueue.@Nullable Entry> retryEntriesByIndex = new HashMap<>();
             List<byte[]> keys = new ArrayList<>();
             for (int index = 0; index < chunks.size(); index++) {
-                RequestedChunk chunk = chunks.get(index);
-                if (knownVectors.get(index) == null) {
-                    keys.add(VectorRows.createKey(chunk.getDocumentKey(), ChunkHash.fromBytes(chunk.getChunkHash())));
+                if (knownVectors.get(index) != null) {
+                    continue;
                 }
+                ByteString documentKey = chunks.get(index).getDocumentKey();
+                ChunkHash hash = ChunkHash.fromBytes(chunks.get(index).getChunkHash());
+                PendingChunk spilled = possiblySpilled.get(index)
+                        ? pendingChunksByDocument
+                                .computeIfAbsent(documentKey, this::readPendingChunks)
+                                .get(hash)
+                        : null;
+                if (spilled != null && !spilled.isRetry()) {
+                    knownVectors.set(index, describePendingChunk(spilled, PulledVector.Status.PENDING));
+                    continue;
+                }
+                if (hasRetryRows || possiblySpilled.get(index)) {
+                    retryEntriesByIndex.put(index, RetryQueue.readEntry(replica.getDatabase(), documentKey, hash));
+                }
+                keys.add(VectorRows.createKey(documentKey, hash));
             }
             Iterator<byte @Nullable []> values =
                     replica.getDatabase().getValues(VectorTables.VECTORS, keys).iterator();
-            Map<ByteString, Map<ChunkHash, PendingChunk>> pendingChunksByDocument = new HashMap<>();
             for (int index = 0; index < chunks.size(); index++) {
                 PulledVector known = knownVectors.get(index);
                 response.addVectors(
@@ -180,8 +208,8 @@ public final class PullServer {
                                 : describeVector(
                                         chunks.get(index),
                                         values.next(),
-                                        response.getAppliedVersion(),
-                                        pendingChunksByDocument));
+                                        retryEntriesByIndex.get(index),
+                                        response.getAppliedVersion()));
             }
             return response.build();
         };
@@ -199,11 +227,8 @@ public final class PullServer {
             return PulledVector.newBuilder().setCode(code).build();
         }
         PendingChunk chunk = findResidentChunk(requested);
-        if (chunk == null) {
+        if (chunk == null || chunk.isRetry()) {
             return null;
-        }
-        if (chunk.isRetry()) {
-            return createMiss(PulledVector.Status.REJECTED);
         }
         return describePendingChunk(
                 chunk, supplier.isSubmitted(chunk) ? PulledVector.Status.EMBEDDING : PulledVector.Status.PENDING);
@@ -213,18 +238,19 @@ public final class PullServer {
     private PulledVector describeVector(
             RequestedChunk requested,
             byte @Nullable [] value,
-            long appliedVersion,
-            Map<ByteString, Map<ChunkHash, PendingChunk>> pendingChunksByDocument) {
+            RetryQueue.@Nullable Entry retryEntry,
+            long appliedVersion) {
+        PulledVector.Builder vector = PulledVector.newBuilder();
+        if (retryEntry != null) {
+            vector.setRetryCause(retryEntry.state().getCause());
+            if (!retryEntry.provisional()) {
+                return vector.setStatus(PulledVector.Status.REJECTED).build();
+            }
+        }
         if (value != null) {
-            return PulledVector.newBuilder().setCode(VectorRows.getCode(value)).build();
+            return vector.setCode(VectorRows.getCode(value)).build();
         }
         ChunkHash hash = ChunkHash.fromBytes(requested.getChunkHash());
-        PendingChunk spilled = pendingChunksByDocument
-                .computeIfAbsent(requested.getDocumentKey(), this::readPendingChunks)
-                .get(hash);
-        if (spilled != null && !spilled.isRetry()) {
-            return describePendingChunk(spilled, PulledVector.Status.PENDING);
-        }
         byte[] row = replica.getDatabase()
                 .getValue(VectorTables.DOCUMENTS, requested.getDocumentKey().toByteArray());
         if (row == null || !new DocumentRow(row).listHashes().contains(hash)) {
@@ -233,10 +259,7 @@ public final class PullServer {
                             ? PulledVector.Status.SUPERSEDED
                             : PulledVector.Status.PENDING);
         }
-        return createMiss(
-                RejectedChunks.isRejected(replica.getDatabase(), requested.getDocumentKey(), hash)
-                        ? PulledVector.Status.REJECTED
-                        : PulledVector.Status.PENDING);
+        return createMiss(PulledVector.Status.PENDING);
     }
 
     private @Nullable PendingChunk findResidentChunk(RequestedChunk requested) {

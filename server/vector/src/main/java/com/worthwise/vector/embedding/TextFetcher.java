@@ -9,6 +9,7 @@ import com.worthwise.routing.FairQueue;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.message.RetryCause;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingDocument;
 import java.time.Duration;
@@ -89,7 +90,9 @@ final class TextFetcher {
             if (source != null && source.getKind() == Change.Kind.DOCUMENT_TOMBSTONE) {
                 // The feed has not removed the document at this version, so the log has no intact copy of its text.
                 if (source.getVersion() <= replica.getAppliedVersion()) {
-                    sink.rejectChunks(chunksByDocument.get(index));
+                    sink.storeFailures(chunksByDocument.get(index).stream()
+                            .map(chunk -> new VectorSink.ChunkFailure(chunk, RetryCause.RETRY_CAUSE_REFUSED, false))
+                            .toList());
                 }
             } else if (source != null) {
                 document.extractTexts(source);

@@ -9,9 +9,11 @@ import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
 import com.worthwise.vector.message.PulledVector;
 import com.worthwise.vector.message.RequestedChunk;
+import com.worthwise.vector.message.RetryCause;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
+import com.worthwise.vector.pending.RetryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +50,7 @@ final class VectorPuller {
     private final ReplicaHandle replica;
     private final PeerGroup peers;
     private final PendingSet pendingSet;
+    private final RetryQueue retryQueue;
     private final VectorSink sink;
     private final Consumer<List<PendingChunk>> router;
     private final PullQueue readyQueue = new PullQueue(false);
@@ -60,12 +63,14 @@ final class VectorPuller {
             ReplicaHandle replica,
             PeerGroup peers,
             PendingSet pendingSet,
+            RetryQueue retryQueue,
             VectorSink sink,
             Consumer<List<PendingChunk>> router) {
         this.context = context;
         this.replica = replica;
         this.peers = peers;
         this.pendingSet = pendingSet;
+        this.retryQueue = retryQueue;
         this.sink = sink;
         this.router = router;
         partialPullTask =
@@ -104,6 +109,11 @@ final class VectorPuller {
         if (readyQueue.canStartPull(1) || blockedQueue.canStartPull(1)) {
             partialPullTask.scheduleFlush();
         }
+    }
+
+    /** Returns false if {@code vector} is provisional and {@code chunk} already has a provisional one. */
+    private boolean isImprovement(PendingChunk chunk, PulledVector vector) {
+        return !vector.hasRetryCause() || !retryQueue.isProvisional(chunk);
     }
 
     private FairQueue<PendingChunk> selectQueue(PendingChunk chunk) {
@@ -198,33 +208,39 @@ final class VectorPuller {
 
         private void storeResponse(PullVectorsResponse response) {
             List<VectorSink.ChunkVector> found = new ArrayList<>(chunks.size());
-            List<PendingChunk> rejectedChunks = new ArrayList<>();
+            List<VectorSink.ChunkFailure> rejections = new ArrayList<>();
             List<PendingChunk> raisedChunks = new ArrayList<>();
             for (int index = 0; index < chunks.size(); index++) {
+                PendingChunk chunk = chunks.get(index);
                 PulledVector vector = response.getVectors(index);
-                if (vector.getStatus() == PulledVector.Status.FOUND) {
-                    found.add(new VectorSink.ChunkVector(chunks.get(index), vector.getCode()));
-                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
+                if (vector.getStatus() == PulledVector.Status.FOUND && isImprovement(chunk, vector)) {
+                    found.add(VectorSink.ChunkVector.fromPeer(chunk, vector));
+                    foundWorkspaceKeys.add(chunk.getWorkspaceKey());
                 } else if (vector.getStatus() == PulledVector.Status.REJECTED
-                        && response.getEmbedding()
-                        && !peers.isEmbedding()) {
-                    rejectedChunks.add(chunks.get(index));
-                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
-                } else if (statuses.get(chunks.get(index)) != PulledVector.Status.EMBEDDING) {
-                    statuses.put(chunks.get(index), vector.getStatus());
+                        && !chunk.isRetry()
+                        && ((response.getEmbedding() && !peers.isEmbedding())
+                                || vector.getRetryCause() == RetryCause.RETRY_CAUSE_CRASHED)) {
+                    rejections.add(new VectorSink.ChunkFailure(chunk, vector.getRetryCause(), true));
+                    foundWorkspaceKeys.add(chunk.getWorkspaceKey());
+                } else if (statuses.get(chunk) != PulledVector.Status.EMBEDDING) {
+                    boolean hanging = vector.getStatus() == PulledVector.Status.EMBEDDING
+                            && response.getEmbedderFailing()
+                            && peers.mayRepeatHangingCalls();
+                    statuses.put(chunk, hanging ? PulledVector.Status.PENDING : vector.getStatus());
                 }
-                if (adoptAge(chunks.get(index), vector)) {
-                    raisedChunks.add(chunks.get(index));
-                    foundWorkspaceKeys.add(chunks.get(index).getWorkspaceKey());
+                if (adoptAge(chunk, vector)) {
+                    raisedChunks.add(chunk);
+                    foundWorkspaceKeys.add(chunk.getWorkspaceKey());
                 }
             }
             for (ByteString workspaceKey : foundWorkspaceKeys) {
                 blockedQueue.chunks.removeWorkspace(workspaceKey).forEach(readyQueue.chunks::addLast);
             }
-            if (!rejectedChunks.isEmpty()) {
-                sink.rejectChunks(rejectedChunks);
+            if (!rejections.isEmpty()) {
+                sink.storeFailures(rejections);
             }
             if (!found.isEmpty()) {
+                peers.recordPulledVector();
                 context.metrics().pulledChunks.increment(sink.storeVectors(found));
             }
             if (!raisedChunks.isEmpty()) {
@@ -245,7 +261,8 @@ final class VectorPuller {
 
             for (PendingChunk chunk : chunks) {
                 PulledVector.Status status = statuses.getOrDefault(chunk, PulledVector.Status.PENDING);
-                if (checked && status != PulledVector.Status.EMBEDDING) {
+                // A retry asks the peers once, and does not wait for them.
+                if (chunk.isRetry() || (checked && status != PulledVector.Status.EMBEDDING)) {
                     chunk.recordPeerCheck(generation);
                     embeddableChunks.add(chunk);
 

@@ -5,19 +5,23 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
+import com.worthwise.vector.pending.RetryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drives each resident chunk of one replica until it has a vector, or is rejected or cancelled. At any time a chunk is with exactly
- * one of the puller, the text fetcher and the scheduler. It runs on the replica's loop.
+ * one of the puller, the text fetcher and the scheduler, except that a chunk whose call hangs is also pulled. It runs on the replica's
+ * loop.
  */
 public final class VectorSupplier {
 
@@ -27,15 +31,20 @@ public final class VectorSupplier {
     private final EmbeddingContext context;
 
     private final ReplicaHandle replica;
-    private final Runnable healthListener;
+    private final Runnable outageListener;
     private final VectorSink sink;
     private final PendingSet pendingSet;
     private final PeerGroup peers;
+    private final RetryQueue retryQueue;
     private final VectorPuller puller;
     private final TextFetcher textFetcher;
     private final LingerPolicy storeTask;
     private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
+
+    /** The submitted tasks whose chunks are being pulled meanwhile, because their calls may hang. */
+    private final Set<EmbeddingTask> detachedTasks = new HashSet<>();
+
     private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
     private long taskGeneration;
     private @Nullable BacklogComparison comparison;
@@ -48,16 +57,27 @@ public final class VectorSupplier {
         this.sink = sink;
         pendingSet = new PendingSet(replica.getDatabase(), capacity, new PendingListener(), context.metrics());
         peers = new PeerGroup(context, replica, this::handlePeerChange);
-        puller = new VectorPuller(context, replica, peers, pendingSet, sink, this::routeChunks);
+        retryQueue = new RetryQueue(
+                replica, pendingSet, context.node().environment().getClock(), peers::isEmbedding, context.metrics());
+        puller = new VectorPuller(context, replica, peers, pendingSet, retryQueue, sink, this::routeChunks);
         textFetcher = new TextFetcher(context, replica, sink, this::routeChunks);
         storeTask = new LingerPolicy(
                 replica.getLoop(), context.node().environment().getClock(), STORE_LINGER, this::storeReturnedTasks);
-        healthListener = () -> replica.getLoop().execute(peers::updatePeers);
-        context.scheduler().health.listeners.add(healthListener);
+        outageListener = () -> replica.getLoop().execute(peers::updatePeers);
+        context.scheduler().outageListeners.add(outageListener);
     }
 
     public PendingSet getPendingSet() {
         return pendingSet;
+    }
+
+    public RetryQueue getRetryQueue() {
+        return retryQueue;
+    }
+
+    /** Returns true if this replica embeds its new chunks, or tests its failing embedder with them. */
+    public boolean needsChunkTexts() {
+        return peers.isEmbedding() || peers.hasHandedOver();
     }
 
     /** Returns true if this replica calls the embedder: as the owner, or in place of a silent one. */
@@ -101,7 +121,7 @@ public final class VectorSupplier {
 
     public void close() {
         submittedTasks.values().forEach(context.scheduler()::withdrawTask);
-        context.scheduler().health.listeners.remove(healthListener);
+        context.scheduler().outageListeners.remove(outageListener);
         pendingSet.close();
     }
 
@@ -116,15 +136,25 @@ public final class VectorSupplier {
     private void routeChunks(List<PendingChunk> chunks) {
         long nowMillis = context.node().environment().getClock().getMonotonicMillis();
         List<EmbeddingTask> tasks = new ArrayList<>();
+        List<VectorSink.ChunkFailure> postponedRetries = new ArrayList<>();
         for (PendingChunk chunk : chunks) {
             if (!chunk.isPending()) {
                 continue;
             }
             ChunkText text = chunk.getText();
-            if (!peers.mayEmbedChunk(chunk)) {
+            RetryQueue.Entry retryEntry = retryQueue.findEntry(chunk);
+            if (retryEntry != null && chunk.getPeerCheckGeneration() == peers.getGeneration()) {
+                if (!peers.isEmbedding() && !(retryEntry.needsOwnAttempt() && peers.canSubstitute())) {
+                    postponedRetries.add(new VectorSink.ChunkFailure(chunk, null, true));
+                    continue;
+                }
+            } else if (!peers.mayEmbedChunk(chunk)) {
                 if (text != null) {
                     // This releases the feed's buffer, which a chunk must not retain while it waits for the peers.
                     text.decompressText();
+                    if (peers.hasHandedOver() && peers.hasPulledVector()) {
+                        context.scheduler().offerTestChunk(chunk, text);
+                    }
                 }
                 puller.addChunk(chunk);
                 continue;
@@ -132,11 +162,15 @@ public final class VectorSupplier {
             pendingSet.markLevelWithPeers(chunk, nowMillis);
             if (text == null) {
                 textFetcher.addChunk(chunk);
-            } else {
+            } else if (detachedTasks.isEmpty() || !detachedTasks.remove(submittedTasks.get(chunk))) {
                 tasks.add(new EmbeddingTask(
-                        schedulerClient, chunk, text, sink.needsRefinedCodes(chunk.getWorkspaceKey())));
+                        schedulerClient, chunk, text, sink.needsRefinedCodes(chunk.getWorkspaceKey()), retryEntry));
                 submittedTasks.put(chunk, tasks.getLast());
             }
+        }
+        if (!postponedRetries.isEmpty()) {
+            // The caller may be in the middle of a commit.
+            replica.getLoop().execute(() -> sink.storeFailures(postponedRetries));
         }
         if (!tasks.isEmpty()) {
             context.scheduler().submitTasks(tasks);
@@ -158,6 +192,11 @@ public final class VectorSupplier {
             submittedTasks
                     .values()
                     .removeIf(task -> context.scheduler().withdrawTask(task) && withdrawnChunks.add(task.chunk));
+            if (peers.isEmbedderFailing()) {
+                submittedTasks.values().stream()
+                        .filter(detachedTasks::add)
+                        .forEach(task -> withdrawnChunks.add(task.chunk));
+            }
         }
         routeChunks(withdrawnChunks);
     }
@@ -165,22 +204,30 @@ public final class VectorSupplier {
     /** Stores the results of all calls that have finished, in one write. */
     private void storeReturnedTasks() {
         List<VectorSink.ChunkVector> vectors = new ArrayList<>();
-        List<PendingChunk> rejectedChunks = new ArrayList<>();
+        List<VectorSink.ChunkFailure> failures = new ArrayList<>();
         List<PendingChunk> withdrawnChunks = new ArrayList<>();
         for (List<EmbeddingTask> tasks = returnedTasks.poll(); tasks != null; tasks = returnedTasks.poll()) {
             for (EmbeddingTask task : tasks) {
                 submittedTasks.remove(task.chunk);
-                if (task.rejected) {
-                    rejectedChunks.add(task.chunk);
-                } else if (task.code == null) {
-                    withdrawnChunks.add(task.chunk);
-                } else {
-                    vectors.add(new VectorSink.ChunkVector(task.chunk, task.code));
+                boolean detached = detachedTasks.remove(task);
+                switch (task.outcome) {
+                    case EmbeddingTask.Embedded embedded ->
+                        vectors.add(
+                                new VectorSink.ChunkVector(task.chunk, embedded.code(), embedded.retryCause(), false));
+                    case EmbeddingTask.Failed failed ->
+                        failures.add(new VectorSink.ChunkFailure(task.chunk, failed.cause(), false));
+                    case EmbeddingTask.Postponed _ ->
+                        failures.add(new VectorSink.ChunkFailure(task.chunk, null, false));
+                    case null -> {
+                        if (!detached) {
+                            withdrawnChunks.add(task.chunk);
+                        }
+                    }
                 }
             }
         }
-        if (!rejectedChunks.isEmpty()) {
-            sink.rejectChunks(rejectedChunks);
+        if (!failures.isEmpty()) {
+            sink.storeFailures(failures);
         }
         if (!vectors.isEmpty()) {
             context.metrics().embeddedChunks.increment(sink.storeVectors(vectors));

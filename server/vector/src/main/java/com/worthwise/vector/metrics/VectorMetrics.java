@@ -36,6 +36,8 @@ public final class VectorMetrics {
     public final Counter indexEvictions;
     public final AtomicLong pendingChunks = new AtomicLong();
     public final AtomicLong rejectedChunks = new AtomicLong();
+    public final AtomicLong provisionalChunks = new AtomicLong();
+    public final AtomicLong embedderOutage = new AtomicLong();
     public final AtomicLong concurrencyLimit = new AtomicLong();
     public final AtomicLong cacheBytes = new AtomicLong();
     public final AtomicLong directoryBytes = new AtomicLong();
@@ -80,6 +82,9 @@ public final class VectorMetrics {
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);
+        registerGauge("chunks.provisional", "Chunks whose vectors are inexact and wait for a retry", provisionalChunks);
+        registerGauge(
+                "embedding.outage", "1 while chunks wait and no embedder call has succeeded for 10 s", embedderOutage);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
         registerGauge("index.bytes", "Estimated bytes of the workspace indexes, on and outside the heap", indexBytes);
     }

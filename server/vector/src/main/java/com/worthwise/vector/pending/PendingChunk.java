@@ -9,17 +9,8 @@ import org.jspecify.annotations.Nullable;
  * one is discarded. Mutable state belongs to the replica's loop.
  */
 public final class PendingChunk {
-    /** The consecutive times that the embedder went down just after this text. Its current embedding task owns it. */
-    public int crashCount;
-
-    /** The calls with this text that began while the embedder worked, and failed as in an outage. The task owns it too. */
-    public int failedCallCount;
-
-    /** The task's batch size limit after the last refused trial call with this text, or 0. The end of a trial withdraws the task. */
-    public int trialIsolationSize;
-
-    /** The refused trial calls that had only this text. The task owns both fields. */
-    public int trialRefusalCount;
+    /** Null until an embedder call with this chunk fails. The lock of the embedding scheduler guards it. */
+    public @Nullable FailureHistory failureHistory;
 
     private final PendingDocument document;
 
@@ -75,7 +66,7 @@ public final class PendingChunk {
         return pending;
     }
 
-    /** Returns true if the chunk was rejected before. It then limits no freshness. Thread-safe. */
+    /** Returns true if the chunk has a row in the {@link RetryQueue}. It then limits no freshness. Thread-safe. */
     public boolean isRetry() {
         return age.equals(PendingAge.NONE);
     }
@@ -88,7 +79,7 @@ public final class PendingChunk {
         this.text = text;
     }
 
-    /** Returns the code that was stored for this chunk, or null if it is pending or was cancelled. */
+    /** Returns the exact code that was stored for this chunk, or null if there is none. */
     public @Nullable ByteString getStoredCode() {
         return storedCode;
     }

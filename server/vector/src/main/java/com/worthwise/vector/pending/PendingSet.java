@@ -216,11 +216,12 @@ public final class PendingSet {
         }
     }
 
-    /** Makes the rejected chunks with {@code hashes} pending again, unless their document or workspace has a backlog. */
-    public void retryChunks(ByteString documentKey, DocumentRow row, List<ChunkHash> hashes, WriteBatch mutations) {
+    /** Makes the chunks with {@code hashes} pending again and returns them, unless their document or workspace has a backlog. */
+    List<PendingChunk> retryChunks(
+            ByteString documentKey, DocumentRow row, Set<ChunkHash> hashes, WriteBatch mutations) {
         WorkspaceBacklog backlog = findOrTrackBacklog(Keys.getWorkspaceKey(documentKey));
         if (backlog == null || backlog.residentDocuments.containsKey(documentKey)) {
-            return;
+            return List.of();
         }
         PendingDocument document = new PendingDocument(documentKey, backlog.key);
         document.version = row.getVersion();
@@ -230,6 +231,7 @@ public final class PendingSet {
             countChunks(backlog, hashes.size());
             admitChunks(backlog, document, hashes.size());
         }
+        return document.chunks;
     }
 
     /** Records that a pull found no vector of the workspace, which has a resident chunk. */

@@ -8,7 +8,9 @@ import com.worthwise.store.DocumentRows;
 import com.worthwise.vector.message.DocumentAccess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,19 @@ public final class DocumentRow {
             }
         }
         return hashes;
+    }
+
+    /** Returns a copy of the row in which the slots of {@code hashes} are free. */
+    public byte[] copyWithoutHashes(Set<ChunkHash> hashes) {
+        byte[] copy = row.array().clone();
+        for (int slot = 0; slot < getSlotCount(); slot++) {
+            ChunkHash hash = getHash(slot);
+            if (hash != null && hashes.contains(hash)) {
+                int offset = SLOTS_OFFSET + slot * ChunkHash.BYTES;
+                Arrays.fill(copy, offset, offset + ChunkHash.BYTES, (byte) 0);
+            }
+        }
+        return copy;
     }
 
     /** Returns the encoded {@link DocumentAccess}, which shares the bytes of the row. */

@@ -28,8 +28,11 @@ public final class VectorTables {
     /** Document key to the document's chunks that have no vector. */
     public static final Table PENDING = new Table("pending", Table.Layout.QUEUE);
 
-    /** Document key and chunk hash of each chunk that the embedder refuses in every form, with an empty value. */
+    /** Document key and chunk hash of each rejected chunk, which has no vector, to its {@code RetryState}. */
     public static final Table REJECTED = new Table("rejected", Table.Layout.QUEUE);
+
+    /** Document key and chunk hash of each chunk whose vector is inexact and marked for a retry, to its {@code RetryState}. */
+    public static final Table PROVISIONAL = new Table("provisional", Table.Layout.QUEUE);
 
     /** The pending documents that are not in memory, by workspace and version. It is rebuilt at every start. */
     public static final Table SPILLED = new Table("spilled", Table.Layout.QUEUE);

@@ -78,8 +78,8 @@ final class IndexBatch implements StagedComputation {
                 DatabaseReader.Cursor rejected = snapshot.openCursor(VectorTables.REJECTED, startKey, endKey)) {
             while (pending.advance()) {
                 ByteString documentKey = ByteString.copyFrom(pending.getKey());
-                PendingDocument.decodeRow(documentKey, pending.getValue())
-                        .getChunks()
+                PendingDocument.decodeRow(documentKey, pending.getValue()).getChunks().stream()
+                        .filter(chunk -> !chunk.isRetry())
                         .forEach(
                                 chunk -> keys.add(ByteBuffer.wrap(VectorRows.createKey(documentKey, chunk.getHash()))));
             }

@@ -139,10 +139,12 @@ public final class ReplicaIndexes {
         }
     }
 
-    public void applyVector(ByteString workspaceKey, byte[] key, byte[] value, PendingAge age) {
+    /** {@code documentRow} is null unless the vector replaces another one of the same chunk. */
+    public void applyVector(
+            ByteString workspaceKey, byte[] key, byte[] value, byte @Nullable [] documentRow, PendingAge age) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
-            cached.applyVector(key, value, age);
+            cached.applyVector(key, value, documentRow, age);
         }
     }
 

@@ -216,17 +216,26 @@ final class WorkspaceIndex {
         applyChange(key, valueBytes, () -> documents.putDocument(key, row, addedHashes), age);
     }
 
-    void applyVector(byte[] key, byte[] value, PendingAge age) {
+    /** With a {@code documentRow}, the previous vector of the chunk is removed in the same step. */
+    void applyVector(byte[] key, byte[] value, byte @Nullable [] documentRow, PendingAge age) {
         // Encoding takes ten times as long as adding, so it precedes the lock once there are searches.
         EncodedEntry entry = loaded ? codebook.encodeEntry(value, VectorRows.CODE_OFFSET) : null;
         applyChange(
                 key,
-                value.length,
-                () -> documents.addVector(
-                        key,
-                        entry != null && entry.isEncodedBy(codebook)
-                                ? entry
-                                : codebook.encodeEntry(value, VectorRows.CODE_OFFSET)),
+                value.length + (documentRow == null ? 0 : documentRow.length),
+                () -> {
+                    if (documentRow != null) {
+                        documents.putDocument(
+                                VectorRows.getDocumentKey(key).toByteArray(),
+                                documentRow,
+                                List.of(VectorRows.getKeyHash(key)));
+                    }
+                    documents.addVector(
+                            key,
+                            entry != null && entry.isEncodedBy(codebook)
+                                    ? entry
+                                    : codebook.encodeEntry(value, VectorRows.CODE_OFFSET));
+                },
                 age);
     }
 

@@ -171,7 +171,7 @@ class WorkspaceIndexTest {
         batch.put(VectorTables.VECTORS, VectorRows.createKey(key, hash), value);
         database.write(batch);
         target.applyDocument(key.toByteArray(), row, List.of(hash), new PendingAge(Math.abs(seed), 0));
-        target.applyVector(VectorRows.createKey(key, hash), value, new PendingAge(Math.abs(seed), 0));
+        target.applyVector(VectorRows.createKey(key, hash), value, null, new PendingAge(Math.abs(seed), 0));
     }
 
     private long findBestSeed(int seed) {

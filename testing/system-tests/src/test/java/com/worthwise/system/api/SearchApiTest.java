@@ -222,6 +222,8 @@ class SearchApiTest {
         assertThat(reply.getFreshness("rejected_chunk_count")).isEqualTo(1);
         assertThat(workspace.getWorkspace().getFreshness("rejected_chunk_count"))
                 .isEqualTo(1);
+        assertThat(workspace.getWorkspace().body().required("rejected_documents"))
+                .containsExactly(ApiClient.parseJson(Map.of("document_id", "refused", "chunk_count", 1)));
         ApiClient client = workspace.client();
         JsonNode result = client.waitForOperation(
                         client.sendRequest("POST", "/v1/admin/verifications", Map.of("workspace_id", workspace.id())))
