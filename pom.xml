@@ -289,6 +289,7 @@
               <protocVersion>${protobuf.version}</protocVersion>
               <!-- An incremental run leaves stale classes after a .proto file is rewritten. -->
               <incrementalCompilation>false</incrementalCompilation>
+              <cleanOutputDirectories>true</cleanOutputDirectories>
             </configuration>
             <executions>
               <execution>

@@ -60,10 +60,7 @@ final class ForcedRecovery {
                         .build());
             }
         };
-        addCommand.accept(
-                state.machine.createForcedRecoveryCommand(
-                        step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()),
-                requiredSnapshotIndex);
+        addCommand.accept(step.getRecoveryCommand(), requiredSnapshotIndex);
         repeatedCommands.forEach(
                 command -> addCommand.accept(state.machine.createSalvagedCommand(command), requiredSnapshotIndex));
         for (Entry entry : salvagedEntries) {

@@ -65,7 +65,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     /** Completes when the replica is deleted or stopped, or has been replaced after corruption. */
     final CompletableFuture<@Nullable Void> closeFuture = new CompletableFuture<>();
 
-    private final ReplicaSet<S> owner;
+    final ReplicaSet<S> owner;
     private final PeerLinks links;
     private final PeerContacts contacts;
     private final Leadership leadership;
@@ -95,7 +95,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 .build();
         EventLoop loop = new GuardedEventLoop(environment.createEventLoop("raft-" + groupId), this::handleDiskFailure);
         this.context = new ReplicaContext(host, groupId, self, loop, log, environment.createRandom());
-        this.record = record;
+        this.record = record.toBuilder().clearPendingRecovery().build();
         this.owner = owner;
         this.links = new PeerLinks(context);
         this.contacts = new PeerContacts(context);
@@ -144,6 +144,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                     context, record, state, stateImport, splitHandover, links, contacts, leadership, new Observer());
             context.loop().scheduleRepeatedly(MAINTENANCE_INTERVAL, lifecycle::runMaintenance);
             lifecycle.start(trustedStart);
+            runPendingRecovery();
         });
         checkFirstState();
     }
@@ -297,6 +298,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     CompletableFuture<?> runRecoveryStep(RecoveryStep step) {
+        if (step.hasForceAfterTerm()) {
+            return forceRecovery(step);
+        }
         if (step.hasRemovedMember()) {
             return changeMembership(
                     ChangeMembershipRequest.Action.REMOVE_MEMBER,
@@ -304,16 +308,8 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                     getMembership().index());
         }
         return this.<Boolean>callOnLoop(done -> {
-            try {
-                if (step.hasForceAfterTerm()) {
-                    getLifecycle().forceRecovery(step);
-                } else {
-                    getLifecycle().skipMembers(step.getSkip());
-                }
-                done.complete(true);
-            } catch (RpcException e) {
-                done.completeExceptionally(e);
-            }
+            getLifecycle().skipMembers(step.getSkip());
+            done.complete(true);
         });
     }
 
@@ -469,6 +465,36 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 failure -> {
                     throw failure instanceof DiskException disk ? disk : new IllegalStateException(failure);
                 });
+    }
+
+    private CompletableFuture<?> forceRecovery(RecoveryStep step) {
+        return this.<Boolean>callOnLoop(done -> {
+            RecoveryStep prepared;
+            try {
+                prepared = getLifecycle().prepareRecovery(step);
+            } catch (RpcException e) {
+                done.completeExceptionally(e);
+                return;
+            }
+            if (step.getNewGroupId() == 0 || step.getNewGroupId() == context.groupId()) {
+                getLifecycle().forceRecovery(prepared);
+                done.complete(true);
+            } else {
+                Objects.requireNonNull(database).flush();
+                done.complete(true);
+                closeReplica("its partition is being replaced", () -> owner.renameReplica(this, prepared));
+            }
+        });
+    }
+
+    /** Runs the forced recovery for which this replica was renamed. After a crash, the next start repeats it. */
+    private void runPendingRecovery() {
+        owner.findPendingRecovery(context.groupId()).ifPresent(step -> {
+            if (getLifecycle().hasCompleteState()) {
+                getLifecycle().forceRecovery(step);
+            }
+            owner.clearPendingRecovery(context.groupId());
+        });
     }
 
     private ReplicaLifecycle getLifecycle() {

@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.Replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,9 +78,10 @@ public interface LocalReplicas<S extends StateMachine> {
 
     /**
      * Makes the reachable replica with the best log the only voter of the group, with all of its entries committed. This
-     * loses the acknowledged writes that it lacks. Fails with REJECTED if no replica is complete or the group has a leader.
+     * loses the acknowledged writes that it lacks. A partition gets a new ID, and is empty if no replica is left. Fails with
+     * REJECTED if the group has a leader.
      */
-    CompletableFuture<@Nullable Void> forceRecovery(long groupId);
+    CompletableFuture<PartitionReplacement> forceRecovery(long groupId);
 
     /** Returns the commands after the log's snapshot, committed or not. They include all that are not applied. */
     CompletableFuture<List<ByteString>> listRecentCommands(long groupId);

@@ -10,6 +10,7 @@ import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.recovery.LossReport;
 import com.worthwise.consensus.recovery.LostNodeRecovery;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.ConsensusMetrics;
@@ -18,6 +19,7 @@ import com.worthwise.consensus.replica.EpochRegistry;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.NodeEpochs;
+import com.worthwise.consensus.replica.RecoveryAuthority;
 import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
@@ -38,7 +40,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -155,11 +156,28 @@ public final class RaftHost {
      * answers at that address.
      *
      * @param directory a recent result of the directory reader
-     * @param lossyGroupIds a thread-safe set with the lossy groups of earlier attempts, to which this one adds its own
+     * @param report the losses of earlier attempts, to which this one adds its own
      */
     public CompletableFuture<RecoverLostNodeResponse> recoverFromLostNode(
-            String lostAddress, RecoveryDirectory directory, boolean dataLossAccepted, Set<Long> lossyGroupIds) {
-        return new LostNodeRecovery(host, lostAddress, dataLossAccepted, lossyGroupIds).start(directory);
+            String lostAddress, RecoveryDirectory directory, boolean dataLossAccepted, LossReport report) {
+        return new LostNodeRecovery(host, lostAddress, dataLossAccepted, report).start(directory);
+    }
+
+    public void setRecoveryAuthority(RecoveryAuthority authority) {
+        host.recoveryAuthority = authority;
+    }
+
+    /** Quarantines the open replicas, of any kind, whose group matches {@code groupIds}. */
+    public CompletableFuture<?> quarantineReplicas(LongPredicate groupIds, String reason) {
+        return CompletableFuture.allOf(replicasByGroupId.values().stream()
+                .filter(replica -> groupIds.test(replica.getGroupId()))
+                .map(replica -> replica.owner.quarantineReplica(replica.getGroupId(), reason))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Registers for a new node epoch, because the controller of another timeline has issued the current one. */
+    public void renewRegistration() {
+        host.epochs.registerAbove(host.epochs.getEpoch());
     }
 
     /**

@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.replica.ConsensusMetrics;
 import com.worthwise.runtime.disk.Disk;
@@ -56,6 +57,9 @@ final class ReplicaFiles {
                 }
             }
         }
+        List.copyOf(recordsByGroupId.values()).stream()
+                .filter(ReplicaRecord::hasPendingRecovery)
+                .forEach(this::finishRename);
         disk.deletePath(STAGING_PATH);
         quarantine = new Quarantine(disk);
         recordsByGroupId.forEach((groupId, record) -> {
@@ -106,6 +110,32 @@ final class ReplicaFiles {
         disk.writeRecord(getRecordPath(groupId), record.toByteArray());
         recordsByGroupId.put(groupId, record);
         unrecordedGroupIds.remove(groupId);
+    }
+
+    /** Gives a closed replica the new group ID of the pending recovery of {@code renamed}. Writing that record commits the change. */
+    void renameReplica(ReplicaRecord renamed) {
+        deleteFirstState(renamed.getPendingRecovery().getGroupId());
+        writeRecord(renamed.getPendingRecovery().getNewGroupId(), renamed);
+        finishRename(renamed);
+    }
+
+    private void finishRename(ReplicaRecord renamed) {
+        RecoveryStep step = renamed.getPendingRecovery();
+        ReplicaRecord former = findRecord(step.getGroupId());
+        if (former == null || former.getLogId() != renamed.getLogId()) {
+            return;
+        }
+        if (listGroupIds(DATABASE_DIRECTORY).contains(step.getGroupId())) {
+            disk.renamePath(getDatabasePath(step.getGroupId()), getDatabasePath(step.getNewGroupId()));
+        }
+        if (hasDamagedDatabase(step.getGroupId())) {
+            disk.renamePath(getDamagedPath(step.getGroupId()), getDamagedPath(step.getNewGroupId()));
+        }
+        writeRecord(
+                step.getGroupId(),
+                ReplicaRecord.newBuilder()
+                        .setState(ReplicaRecord.State.ABANDONED)
+                        .build());
     }
 
     List<Long> listUnrecordedGroupIds() {

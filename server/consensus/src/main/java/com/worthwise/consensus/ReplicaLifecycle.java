@@ -315,14 +315,27 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         }
     }
 
-    /** Throws REJECTED, or makes this replica the only voter, in a term after that of {@code step}. */
-    void forceRecovery(RecoveryStep step) {
+    /** Returns {@code step} with its recovery command. Throws REJECTED if this replica cannot be forced. */
+    RecoveryStep prepareRecovery(RecoveryStep step) {
         if (!hasCompleteState()) {
             throw rejectRecovery("the replica has no complete state");
         }
         if (!leadership.getLeaderAddress().isEmpty()) {
             throw rejectRecovery("the group has the leader " + leadership.getLeaderAddress());
         }
+        if (!step.getRecoveryCommand().isEmpty()) {
+            return step;
+        }
+        return step.toBuilder()
+                .clearStateDescriptions()
+                .clearRecoveredDescriptions()
+                .setRecoveryCommand(state.machine.createForcedRecoveryCommand(
+                        step.getStateDescriptionsList(), step.getRecoveredDescriptionsList()))
+                .build();
+    }
+
+    /** Makes this replica the only voter, in a term after that of {@code step}, which {@link #prepareRecovery} has returned. */
+    void forceRecovery(RecoveryStep step) {
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
         int highestKnownTerm = Math.max(content.getTerm(), step.getForceAfterTerm());

@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.QuarantinedReplica;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
@@ -12,6 +13,7 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.protocol.copy.FileImport;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
@@ -20,6 +22,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -241,8 +244,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     @Override
-    public CompletableFuture<@Nullable Void> forceRecovery(long groupId) {
-        return GroupRecovery.forceGroup(host, groupId).<@Nullable Void>thenApply(_ -> null);
+    public CompletableFuture<PartitionReplacement> forceRecovery(long groupId) {
+        return GroupRecovery.forceGroup(host, groupId);
     }
 
     @Override
@@ -285,6 +288,39 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         replica.start(trusted);
         replicasByGroupId.put(groupId, replica);
         nodeReplicasByGroupId.put(groupId, replica);
+    }
+
+    /** Reopens a closed replica as that of the new group of {@code step}, where it runs that forced recovery. */
+    void renameReplica(LocalReplica<S> closed, RecoveryStep step) {
+        LOGGER.warn("continuing as group {}: {}", step.getNewGroupId(), closed.context.describeReplica());
+        synchronized (files) {
+            ReplicaRecord record = closed.record.toBuilder()
+                    .clearInitialMembers()
+                    .clearMembershipAtDeletion()
+                    .build();
+            files.renameReplica(record.toBuilder().setPendingRecovery(step).build());
+            nodeReplicasByGroupId.remove(closed.getGroupId());
+            replicasByGroupId.remove(closed.getGroupId());
+            if (!stopped) {
+                openReplica(step.getNewGroupId(), record, closed.context.log(), false);
+            }
+        }
+    }
+
+    Optional<RecoveryStep> findPendingRecovery(long groupId) {
+        return Optional.ofNullable(files.findRecord(groupId))
+                .filter(ReplicaRecord::hasPendingRecovery)
+                .map(ReplicaRecord::getPendingRecovery);
+    }
+
+    void clearPendingRecovery(long groupId) {
+        synchronized (files) {
+            files.writeRecord(
+                    groupId,
+                    Objects.requireNonNull(files.findRecord(groupId)).toBuilder()
+                            .clearPendingRecovery()
+                            .build());
+        }
     }
 
     Database openDatabase(String path) {

@@ -146,7 +146,7 @@ final class ClusterBootstrap {
         planning = true;
         context.handleOutcome(
                 context.proposeCommand(
-                        command.setHighestKnownId(lastId).setRecoveryMillis(context.getWallClockMillis())),
+                        command.setHighestKnownId(lastId).setFoundingTimelineId(context.createRandomId())),
                 _ -> advancePlacement(),
                 _ -> planning = false);
     }
@@ -185,6 +185,7 @@ final class ClusterBootstrap {
                 .setPartitionId(partitionId)
                 .setInitialize(ChangePartitionRequest.Initialize.newBuilder()
                         .setRange(planned.getRange())
+                        .setRecoveryCount(planned.getRecoveryCount())
                         .addAllShards(planned.getShardsList()))
                 .build();
         GetPartitionRequest read = GetPartitionRequest.newBuilder()

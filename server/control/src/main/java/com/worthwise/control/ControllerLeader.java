@@ -4,7 +4,6 @@ import com.google.protobuf.Empty;
 import com.worthwise.consensus.Membership;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.control.message.ControllerCommand;
-import com.worthwise.control.message.NodeRecord;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
@@ -12,7 +11,6 @@ import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyHolders;
 import com.worthwise.protocol.message.ApiKeyList;
@@ -25,15 +23,17 @@ import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;
+import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
+import com.worthwise.routing.NodeTimeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -51,12 +51,6 @@ final class ControllerLeader {
     /** How long a status request is refused for want of a partition's first report. */
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
 
-    /** How long gateways refuse requests after the last report of a competing cluster. */
-    private static final long COMPETING_CLUSTER_TIMEOUT_MILLIS = 5000;
-
-    /** Exceeds the usual difference of two clocks, which a lost node subtracts from a recovery's time. */
-    private static final long RECOVERY_ORDER_MARGIN_MILLIS = 1000;
-
     private final LeaderContext context;
     private final List<String> seedAddresses;
     private final ClusterObserver cluster;
@@ -66,16 +60,16 @@ final class ControllerLeader {
     private final OperationManager operations;
     private final StepRunner steps;
     private final ApiKeyRegistry apiKeys;
+    private final TimelineMonitor timelines;
+    private final OverlapResolver overlaps;
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
     private long overloadEndMillis;
-    private String competingLeaderAddress = "";
-    private long competingClusterEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
 
-    ControllerLeader(LeaderContext context, List<String> seedAddresses) {
+    ControllerLeader(LeaderContext context, List<String> seedAddresses, NodeTimeline timeline) {
         this.seedAddresses = seedAddresses;
         this.context = context;
         cluster = ClusterObserver.createObserver(context);
@@ -85,6 +79,8 @@ final class ControllerLeader {
         operations = new OperationManager(cluster);
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
         apiKeys = new ApiKeyRegistry(context);
+        overlaps = new OverlapResolver(context, partitions);
+        timelines = new TimelineMonitor(context, registry, timeline);
         budget = new OptimizationBudget(context.limits.loadWindowMillis());
         spreadDelayMillis = context.settings.get(ControlSettings.SPREAD_DELAY).toMillis();
     }
@@ -108,10 +104,7 @@ final class ControllerLeader {
                 if (!registry.isLostNodeWithReplicas(heartbeat)) {
                     throw new RpcException(RpcStatus.UNAVAILABLE, "node " + node.getAddress() + " has just joined");
                 }
-                return HeartbeatResponse.newBuilder()
-                        .setDeclaredLost(true)
-                        .setLostNodeNotice(createLostNodeNotice())
-                        .build();
+                return HeartbeatResponse.newBuilder().setDeclaredLost(true).build();
             });
         }
         registry.recordHeartbeat(heartbeat);
@@ -121,23 +114,17 @@ final class ControllerLeader {
         if (heartbeat.getOverloaded()) {
             overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
         }
-        // A node that was only cut off has compared this controller's notice with an earlier response of the same
-        // controller.
-        if (heartbeat.hasCompetingCluster()
-                && heartbeat.getCompetingCluster().getOwnRecoveryMillis() == context.state.getLastRecoveryMillis()) {
-            competingLeaderAddress = heartbeat.getCompetingCluster().getLeaderAddress();
-            competingClusterEndMillis = context.getNowMillis() + COMPETING_CLUSTER_TIMEOUT_MILLIS;
-        }
+        timelines.recordHeartbeat(heartbeat);
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
         ReplicaStatus controllerStatus = context.group.getStatus();
         Membership controllers = controllerStatus.membership();
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses())
-                .setLastRecoveryMillis(context.state.getLastRecoveryMillis());
-        if (context.getNowMillis() < competingClusterEndMillis) {
-            response.setCompetingLeaderAddress(competingLeaderAddress);
-        }
+                .setTimelineStatus(timelines.getStatus());
+        heartbeat.getPartitionReplicasList().stream()
+                .filter(partitions::isReplaced)
+                .forEach(status -> response.addReplacedPartitionIds(status.getPartitionId()));
         if (node.getRolesList().contains(Role.LOG)) {
             response.setControllerMembership(GroupMembership.newBuilder()
                             .setTerm(controllerStatus.membershipTerm())
@@ -168,7 +155,8 @@ final class ControllerLeader {
                             RpcStatus.UNAVAILABLE, "partition " + partition.partitionId + " has not reported yet");
                 }
             }
-            return new StatusReport(cluster, operations).createStatus(selected, range, bootstrap.getWaitReason());
+            return new StatusReport(cluster, operations, timelines)
+                    .createStatus(selected, range, bootstrap.getWaitReason());
         });
     }
 
@@ -213,12 +201,7 @@ final class ControllerLeader {
                                 + ": start its other members, and run the command again");
             }
         }
-        long recoveryMillis = context.getWallClockMillis();
-        if (request.getKnownRecoveryMillis() > Math.max(recoveryMillis, context.state.getLastRecoveryMillis())) {
-            // Another controller was recovered earlier, with a clock that was ahead of this one.
-            recoveryMillis = request.getKnownRecoveryMillis() + RECOVERY_ORDER_MARGIN_MILLIS;
-        }
-        ControllerCommand.Builder command = ControllerCommand.newBuilder().setRecoveryMillis(recoveryMillis);
+        ControllerCommand.Builder command = ControllerCommand.newBuilder();
         command.addNodesBuilder().setNode(node).setDrained(true).setLost(true);
         return context.proposeCommand(command).thenApply(_ -> {
             registry.removeNode(node.getAddress());
@@ -233,6 +216,18 @@ final class ControllerLeader {
         }
         return context.proposeCommand(ControllerCommand.newBuilder().setModel(model))
                 .thenApply(_ -> Objects.requireNonNull(context.state.findModel(model)));
+    }
+
+    CompletableFuture<PartitionReplacement> replacePartition(ReplacePartitionRequest request) {
+        return new PartitionReplacer(cluster, overlaps).startReplacement(request);
+    }
+
+    CompletableFuture<Empty> readmitNode(NodeDescriptor node) {
+        ControllerCommand.Builder command = ControllerCommand.newBuilder();
+        if (registry.isDeclaredLost(node.getAddress())) {
+            command.addForgottenAddresses(node.getAddress());
+        }
+        return context.proposeCommand(command).thenApply(_ -> Empty.getDefaultInstance());
     }
 
     CompletableFuture<ApiKeyList> listApiKeys() {
@@ -272,43 +267,6 @@ final class ControllerLeader {
         context.sendToNode(address, ControlMethods.ANNOUNCE_CONTROLLER, addresses);
     }
 
-    private LostNodeNotice createLostNodeNotice() {
-        return LostNodeNotice.newBuilder()
-                .setLeaderAddress(context.getAddress())
-                .setSentMillis(context.getWallClockMillis())
-                .setLastRecoveryMillis(context.state.getLastRecoveryMillis())
-                .addAllDeclaredLostAddresses(declaredLostAddresses)
-                .build();
-    }
-
-    /** Lost nodes that have a controller of their own send no heartbeat to this one. */
-    private void notifyLostNodes() {
-        LostNodeNotice notice = createLostNodeNotice();
-        context.state.getNodes().stream()
-                .map(NodeRecord::getNode)
-                .filter(node ->
-                        node.getRolesList().contains(Role.LOG) && declaredLostAddresses.contains(node.getAddress()))
-                .forEach(node -> context.sendToNode(node.getAddress(), ControlMethods.NOTIFY_LOST_NODE, notice));
-    }
-
-    /** After a recovery, log nodes that nobody has declared lost can have a controller of their own too. */
-    private void notifySilentNodes() {
-        if (!silentNodeEpochs.isEmpty() && (!declaredLostAddresses.isEmpty() || hasForcedPartition())) {
-            LostNodeNotice notice = createLostNodeNotice().toBuilder()
-                    .setRecipientUndeclared(true)
-                    .build();
-            silentNodeEpochs
-                    .keySet()
-                    .forEach(address -> context.sendToNode(address, ControlMethods.NOTIFY_LOST_NODE, notice));
-        }
-    }
-
-    private boolean hasForcedPartition() {
-        return context.state.getPartitions().stream()
-                .anyMatch(partition ->
-                        PartitionEpochs.getRecoveryCount(partition.getLocation().getEpoch()) > 0);
-    }
-
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
         cluster.controllerGroup()
@@ -326,13 +284,13 @@ final class ControllerLeader {
                 .map(record -> record.getNode().getAddress())
                 .filter(registry::isDeclaredLost)
                 .toList();
-        notifyLostNodes();
-        notifySilentNodes();
+        timelines.callSilentNodes();
         if (!registry.isLivenessKnown()) {
             return;
         }
         registry.reportLiveness();
         registry.detectSlowNodes();
+        overlaps.trimNextParent();
         operations.advanceOperations();
         if (bootstrap.isFinished()) {
             planSteps();

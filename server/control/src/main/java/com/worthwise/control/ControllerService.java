@@ -12,6 +12,7 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
@@ -84,7 +85,7 @@ public final class ControllerService implements RoleService {
 
     @Override
     public void start() {
-        new LostNodeGuard(context).start();
+        haltIfMarkedAsLost();
         host.observeControllerMembership(seedHistory.readMembership());
         replicas = host.openControllerReplicas(new Factory(), seedGuard);
         createSeedReplica();
@@ -98,6 +99,8 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
         registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
         registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
+        registerLeaderHandler(ControlMethods.REPLACE_PARTITION, ControllerLeader::replacePartition);
+        registerLeaderHandler(ControlMethods.READMIT_NODE, ControllerLeader::readmitNode);
         registerLeaderHandler(ControlMethods.REGISTER_NODE, ControllerLeader::registerNode);
         Transport transport = environment.getTransport();
         transport.registerHandler(ControlMethods.LOCATE_PARTITION, this::locatePartition);
@@ -108,7 +111,12 @@ public final class ControllerService implements RoleService {
                         .thenApply(replica -> CreatePartitionReplicaResponse.newBuilder()
                                 .setReplica(replica)
                                 .build()));
-        new LostNodeHandler(context, host, getReplicas()).registerHandlers();
+        context.timeline().setReplicaQuarantiner(this::quarantineReplicas);
+        ClusterDiscovery discovery = new ClusterDiscovery(context, getReplicas());
+        discovery.registerHandlers(host);
+        TimelineCoordinator timelines = new TimelineCoordinator(context, discovery);
+        timelines.registerHandlers(host);
+        new LostNodeHandler(context, host, discovery, timelines).registerHandler();
     }
 
     @Override
@@ -134,6 +142,26 @@ public final class ControllerService implements RoleService {
 
     private LocalReplicas<ControllerStateMachine> getReplicas() {
         return Objects.requireNonNull(replicas, "the controller service has not been started");
+    }
+
+    /** Releases without timelines left this file on the log nodes of a second cluster. */
+    private void haltIfMarkedAsLost() {
+        if (environment.getDisk().readRecord("declared-lost").isPresent()) {
+            environment.halt(
+                    "this node was declared lost before the upgrade, as the file declared-lost in its data directory records: start it with an empty data directory",
+                    null);
+        }
+    }
+
+    /** Also forgets the controller's membership, whose log position cannot be compared with those of another timeline. */
+    private CompletableFuture<?> quarantineReplicas(List<Long> keptPartitionIds) {
+        return host.quarantineReplicas(
+                        groupId -> !keptPartitionIds.contains(groupId), "its node moved to another timeline")
+                .thenRun(() -> {
+                    host.observeControllerMembership(GroupMembership.getDefaultInstance());
+                    seedHistory.recordMembership(GroupMembership.getDefaultInstance());
+                    host.renewRegistration();
+                });
     }
 
     private void createSeedReplica() {
@@ -223,7 +251,7 @@ public final class ControllerService implements RoleService {
 
         @Override
         public ControllerStateMachine createStateMachine(RaftGroup group, Database database) {
-            return new ControllerStateMachine(group, database, environment.getClock(), this);
+            return new ControllerStateMachine(group, database, environment.createRandom(), this);
         }
 
         @Override
@@ -237,7 +265,8 @@ public final class ControllerService implements RoleService {
                 LOGGER.info("node {} leads the controller group", environment.getAddress());
                 leader = new ControllerLeader(
                         new LeaderContext(environment, loop, group, state, metrics),
-                        context.controllerLink().getSeedAddresses());
+                        context.controllerLink().getSeedAddresses(),
+                        context.timeline());
                 leader.start();
             });
         }
@@ -270,6 +299,11 @@ public final class ControllerService implements RoleService {
         public void handleHeartbeatResponse(HeartbeatResponse response) {
             host.observeNodeEpochs(response.getNodeEpoch(), response.getSilentNodeEpochsMap());
             host.observeControllerMembership(response.getControllerMembership());
+            if (response.getReplacedPartitionIdsCount() > 0) {
+                host.quarantineReplicas(
+                        response.getReplacedPartitionIdsList()::contains,
+                        "a forced recovery has replaced its partition");
+            }
             List<Replica> members = response.getControllerMembership().getMembersList();
             seedHistory.recordMembership(response.getControllerMembership());
             getReplicas().recoverReplica(GROUP_ID, members);

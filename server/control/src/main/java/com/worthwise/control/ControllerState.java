@@ -132,8 +132,8 @@ final class ControllerState {
         return counters.getDirectoryVersion();
     }
 
-    long getLastRecoveryMillis() {
-        return counters.getLastRecoveryMillis();
+    long getFoundingTimelineId() {
+        return counters.getFoundingTimelineId();
     }
 
     EpochTable getEpochs() {
@@ -186,6 +186,12 @@ final class ControllerState {
     /** Returns the partitions of the initial placement that are not in the directory, abandoned ones included. */
     Map<Long, PlannedPartition> getPlannedPartitions() {
         return Collections.unmodifiableMap(plannedPartitions);
+    }
+
+    Optional<PlannedPartition> findPlannedReplacement(long lostPartitionId) {
+        return plannedPartitions.values().stream()
+                .filter(planned -> planned.getLostPartitionId() == lostPartitionId && !planned.getAbandoned())
+                .findFirst();
     }
 
     Collection<OperationRecord> getOperations() {
@@ -253,7 +259,9 @@ final class ControllerState {
                             .setApiKey(command.getApiKey().toBuilder().setRevoked(revoked)));
             next.setDirectoryVersion(index);
         }
-        next.setLastRecoveryMillis(Math.max(counters.getLastRecoveryMillis(), command.getRecoveryMillis()));
+        if (counters.getFoundingTimelineId() == 0) {
+            next.setFoundingTimelineId(command.getFoundingTimelineId());
+        }
         long lastId = Math.max(counters.getLastAllocatedId(), command.getHighestKnownId());
         putRow(
                 batch,
@@ -276,13 +284,16 @@ final class ControllerState {
     }
 
     private void planPartitions(WriteBatch batch, ControllerCommand command) {
+        long lostPartitionId = command.getPlannedPartitions(0).getLostPartitionId();
         PlannedPartition replaced = plannedPartitions.get(command.getReplacedPartitionId());
         if (replaced != null && !replaced.getAbandoned()) {
             putRow(
                     batch,
                     StateRow.newBuilder()
                             .setPlannedPartition(replaced.toBuilder().setAbandoned(true)));
-        } else if (!plannedPartitions.isEmpty() || !partitionsById.isEmpty()) {
+        } else if (lostPartitionId == 0
+                ? !plannedPartitions.isEmpty() || !partitionsById.isEmpty()
+                : findPlannedReplacement(lostPartitionId).isPresent()) {
             return;
         }
         command.getPlannedPartitionsList()

@@ -6,12 +6,12 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.StateCopy;
-import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Connects {@link ControllerState} to its Raft replica. The state is small, so a state copy is a single batch. */
 final class ControllerStateMachine implements StateMachine {
@@ -20,7 +20,7 @@ final class ControllerStateMachine implements StateMachine {
 
     private final RaftGroup group;
     private final Database database;
-    private final Clock clock;
+    private final RandomGenerator random;
     private final LeadershipListener listener;
     private volatile ControllerState state;
 
@@ -31,10 +31,10 @@ final class ControllerStateMachine implements StateMachine {
         void onLeadershipLost();
     }
 
-    ControllerStateMachine(RaftGroup group, Database database, Clock clock, LeadershipListener listener) {
+    ControllerStateMachine(RaftGroup group, Database database, RandomGenerator random, LeadershipListener listener) {
         this.group = group;
         this.database = database;
-        this.clock = clock;
+        this.random = random;
         this.listener = listener;
         state = new ControllerState(database);
     }
@@ -110,21 +110,18 @@ final class ControllerStateMachine implements StateMachine {
         return createRecoveryBuilder().build().toByteString();
     }
 
-    /** Two replicas of one state can each continue alone. They would skip to the same ID, so IDs continue above the wall clock. */
+    /** Two replicas of one state can each continue alone. A random skip keeps their timelines from allocating the same IDs. */
     @Override
     public ByteString createForcedRecoveryCommand(
             List<ByteString> stateDescriptions, List<ByteString> recoveredDescriptions) {
         return createRecoveryBuilder()
-                .setHighestKnownId(Math.max(0, clock.getWallClockMillis()))
+                .setAllocatedIdCount(random.nextInt(SKIPPED_ID_COUNT, Integer.MAX_VALUE))
                 .build()
                 .toByteString();
     }
 
     private ControllerCommand.Builder createRecoveryBuilder() {
-        return ControllerCommand.newBuilder()
-                .setRaiseEpochs(true)
-                .setAllocatedIdCount(SKIPPED_ID_COUNT)
-                .setRecoveryMillis(clock.getWallClockMillis());
+        return ControllerCommand.newBuilder().setRaiseEpochs(true).setAllocatedIdCount(SKIPPED_ID_COUNT);
     }
 
     @Override

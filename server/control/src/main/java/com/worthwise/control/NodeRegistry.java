@@ -127,13 +127,17 @@ final class NodeRegistry {
         return record != null && record.getLost() && !nodesByAddress.containsKey(address);
     }
 
+    /** Returns true if the node at {@code address} is registered and has missed several heartbeats. */
+    boolean isSilent(String address) {
+        TrackedNode node = nodesByAddress.get(address);
+        return node != null && node.heartbeatMillis < context.getNowMillis() - SILENCE_MILLIS;
+    }
+
     /** Returns the node epochs, by address, of the log nodes that have missed several heartbeats. */
     Map<String, Long> getSilentNodeEpochs() {
         Map<String, Long> epochsByAddress = new TreeMap<>();
-        long silentBeforeMillis = context.getNowMillis() - SILENCE_MILLIS;
         nodesByAddress.forEach((address, node) -> {
-            if (node.heartbeatMillis < silentBeforeMillis
-                    && node.descriptor.getRolesList().contains(Role.LOG)) {
+            if (isSilent(address) && node.descriptor.getRolesList().contains(Role.LOG)) {
                 epochsByAddress.put(address, context.state.getEpochs().getEpoch(address));
             }
         });

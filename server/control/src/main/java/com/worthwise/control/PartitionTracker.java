@@ -7,6 +7,7 @@ import com.worthwise.control.planner.Transitions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
@@ -121,7 +122,8 @@ final class PartitionTracker {
             // A child can report before its parent does, and any partition can be new to a controller that lost its
             // state.
             if (status.getPartition().getEpoch() == 0
-                    || context.state.getPlannedPartitions().containsKey(status.getPartitionId())) {
+                    || context.state.getPlannedPartitions().containsKey(status.getPartitionId())
+                    || isRedundantReplacement(status.getPartition())) {
                 return;
             }
             partition = trackPartition(PartitionRecord.newBuilder()
@@ -148,6 +150,24 @@ final class PartitionTracker {
                     .build();
             updateAssignments(partition);
         }
+    }
+
+    /** Returns true if another partition, which has a leader, has taken the keys of the partition of {@code status}. */
+    boolean isReplaced(PartitionReplicaStatus status) {
+        TrackedPartition partition = partitionsById.get(status.getPartitionId());
+        if (partition == null ? !isRedundantReplacement(status.getPartition()) : !index.isSuperseded(partition)) {
+            return false;
+        }
+        KeyRange range = partition == null ? status.getPartition().getRange() : partition.location.getRange();
+        return !getPartition(range.getStartKey()).group.getLeaderAddress().isEmpty();
+    }
+
+    /** Returns true if the node of {@code untracked} failed before it reported, and the recovery was repeated without it. */
+    private boolean isRedundantReplacement(PartitionDescriptor untracked) {
+        TrackedPartition owner = partitionsByStartKey.get(untracked.getRange().getStartKey());
+        return untracked.getEpoch() != 0
+                && owner != null
+                && !PartitionEpochs.hasLaterRecovery(untracked.getEpoch(), owner.location.getEpoch());
     }
 
     /** Adopts {@code descriptor} unless its partition is unknown or a newer one is known. */

@@ -31,9 +31,11 @@ final class StatusReport {
     private final ClusterObserver cluster;
     private final NodeRegistry registry;
     private final OperationManager operations;
+    private final TimelineMonitor timelines;
     private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
 
-    StatusReport(ClusterObserver cluster, OperationManager operations) {
+    StatusReport(ClusterObserver cluster, OperationManager operations, TimelineMonitor timelines) {
+        this.timelines = timelines;
         this.cluster = cluster;
         this.operations = operations;
         registry = cluster.registry();
@@ -73,7 +75,9 @@ final class StatusReport {
                             .setNode(node.descriptor.toBuilder().clearIncarnation())
                             .setState(
                                     !registry.getHealth(address).isUp()
-                                            ? describeAbsence(address)
+                                            ? timelines.isOnOtherTimeline(address)
+                                                    ? "other_timeline"
+                                                    : describeAbsence(address)
                                             : drainingAddresses.contains(address) ? "draining" : "up")
                             .setTraffic(
                                     registry.getHealth(address).isUp()
@@ -201,10 +205,7 @@ final class StatusReport {
                 continue;
             }
             StoreReplicaStatus reported = report.status();
-            replica.setState(
-                            reported.getAbandonedRecovery()
-                                    ? "abandoned_recovery"
-                                    : reported.getState().name().toLowerCase(Locale.ROOT))
+            replica.setState(reported.getState().name().toLowerCase(Locale.ROOT))
                     .setAppliedVersion(reported.getAppliedVersion())
                     .setSizeBytes(reported.getSizeBytes())
                     .setChunkCount(reported.getChunkCount())

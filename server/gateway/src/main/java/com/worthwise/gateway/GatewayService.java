@@ -53,7 +53,6 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final RouteTable routes;
     private final FairPool memoryPool;
     private final ConsoleFiles console = new ConsoleFiles();
-    private final CompetingClusterGuard clusterGuard = new CompetingClusterGuard();
     private volatile boolean stopping;
 
     public GatewayService(NodeContext context, DirectoryCache directory, Embedder embedder, String administratorKey) {
@@ -73,7 +72,6 @@ public final class GatewayService implements RoleService, HttpHandler {
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
         context.controllerLink().addParticipant(new OverloadReporter(metrics));
-        context.controllerLink().addParticipant(clusterGuard);
     }
 
     @Override
@@ -185,7 +183,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             permissions.requireScope(route.scope());
             if (route.scope() != ApiKey.Scope.ADMIN) {
-                clusterGuard.requireNoCompetingCluster();
+                requireNoTimelineConflict();
             }
             ApiRequest apiRequest = new ApiRequest(request, route.extractParameters(path), route.acceptedInputs());
             String workspaceId = apiRequest.findParameter("workspace_id");
@@ -263,6 +261,13 @@ public final class GatewayService implements RoleService, HttpHandler {
             return Objects.requireNonNull(input, "resource openapi.json").readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireNoTimelineConflict() {
+        String conflict = context.timeline().describeConflict();
+        if (!conflict.isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, conflict);
         }
     }
 }

@@ -9,6 +9,7 @@ import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.StateMachineFactory;
+import com.worthwise.log.message.SurvivingPartitions;
 import com.worthwise.log.state.CopyReader;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.MemberCopies;
@@ -18,11 +19,13 @@ import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ReportBacklogsRequest;
 import com.worthwise.protocol.message.ReportBacklogsResponse;
+import com.worthwise.protocol.message.ResolveOverlapRequest;
 import com.worthwise.routing.ClosedReplica;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.ErasureTarget;
@@ -200,11 +203,8 @@ public final class LogService implements RoleService {
                 request -> getReplica(request.getPartitionId()).changePartition(request));
         register(LogMethods.CREATE_PARTITION_REPLICA, this::createReplica);
         register(LogMethods.CHANGE_MEMBERSHIP, this::changeMembership);
-        register(LogMethods.FORCE_RECOVERY, request -> forceRecovery(request.getPartitionId()));
-    }
-
-    private CompletableFuture<Empty> forceRecovery(long partitionId) {
-        return getReplicas().forceRecovery(partitionId).thenApply(_ -> Empty.getDefaultInstance());
+        register(LogMethods.RESOLVE_OVERLAP, this::resolveOverlap);
+        register(LogMethods.FORCE_RECOVERY, request -> getReplicas().forceRecovery(request.getPartitionId()));
     }
 
     private CompletableFuture<ReportBacklogsResponse> submitReports(ReportBacklogsRequest request) {
@@ -226,6 +226,16 @@ public final class LogService implements RoleService {
                 : getReplicas().createLearner(request.getPartitionId(), request.getMemberAddressesList());
         return replica.thenApply(created ->
                 CreatePartitionReplicaResponse.newBuilder().setReplica(created).build());
+    }
+
+    private CompletableFuture<PartitionDescriptor> resolveOverlap(ResolveOverlapRequest request) {
+        PartitionReplica replica = getReplica(request.getPartitionId());
+        ByteString command = RecoveryCommands.createCommand(
+                environment,
+                SurvivingPartitions.newBuilder()
+                        .addAllLocations(request.getSurvivingChildrenList())
+                        .setHighestKnownEpoch(request.getHighestKnownEpoch()));
+        return replica.getGroup().proposeCommand(command, Object.class).thenApply(_ -> replica.getPartition());
     }
 
     private CompletableFuture<Empty> changeMembership(ChangeMembershipRequest request) {

@@ -15,7 +15,6 @@ import com.worthwise.log.state.TextRepair;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -114,12 +113,6 @@ final class PartitionReads {
         // A split that was applied during the read has taken the workspace's shards out of this descriptor.
         applied.requireKey(request.getWorkspaceKey());
         long epoch = applied.partition().getEpoch();
-        if (PartitionEpochs.hasLaterRecovery(request.getKnownEpoch(), epoch)) {
-            // The stores of known_epoch have versions above all of this log's, so they would count as current.
-            throw new RpcException(
-                    RpcStatus.UNAVAILABLE,
-                    PartitionEpochs.describeAbandonedRecovery(group.getGroupId(), request.getKnownEpoch(), epoch));
-        }
         if (epoch > request.getKnownEpoch()) {
             response.setPartition(applied.partition());
         }

@@ -8,21 +8,19 @@ import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PartitionEpochs;
+import com.worthwise.protocol.RandomIds;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Builds the command of a forced recovery, from what the surviving partitions report about themselves. */
 final class RecoveryCommands {
-    /** The controller allocates consecutive IDs. A recovery runs without it, so it draws from a wide range. */
-    private static final long MIN_RANDOM_ID = 1L << 40;
-
-    private static final long MAX_RANDOM_ID = 1L << 52;
-
     private RecoveryCommands() {}
 
     /** Returns a serialized {@link PartitionDescription}. */
@@ -56,6 +54,7 @@ final class RecoveryCommands {
      * @param partition the descriptor of the recovering replica
      * @param descriptions results of {@link #describePartition}
      * @param recoveredDescriptions the cached locations of the partitions whose epoch counts a forced recovery
+     * @throws RpcException REJECTED if a surviving partition has replaced this one
      */
     static ByteString createCommand(
             NodeEnvironment environment,
@@ -71,19 +70,18 @@ final class RecoveryCommands {
         List<PartitionLocation> knownLocations = Stream.concat(
                         currentLocations.stream(), parseLocations(recoveredDescriptions).stream())
                 .toList();
-        LogCommand.Builder command = LogCommand.newBuilder().setSkipVersions(true);
-        // An owner that only caches know was lost together with the controller that had created it.
-        if (knownLocations.stream()
-                .filter(owner -> !owner.getMissingFromDirectory())
-                .anyMatch(owner -> isSupersededBy(partition, owner)
-                        && !survivesWithoutKey(owner, range.getStartKey(), currentLocations))) {
+        for (PartitionLocation owner : currentLocations) {
             // With a higher recovery count it would take its keys back, and hide the writes that their owner has
             // acknowledged.
-            return command.build().toByteString();
+            if (isSupersededBy(partition, owner)) {
+                throw new RpcException(
+                        RpcStatus.REJECTED,
+                        "partition " + partition.getPartitionId() + " has already been replaced by partition "
+                                + owner.getPartitionId());
+            }
         }
         SurvivingPartitions.Builder survivors = SurvivingPartitions.newBuilder()
-                .setFirstUnusedId(environment.createRandom().nextLong(MIN_RANDOM_ID, MAX_RANDOM_ID))
-                .setOwnAddress(environment.getAddress())
+                .setSourcePartitionId(partition.getPartitionId())
                 .setHighestKnownEpoch(knownLocations.stream()
                         .filter(location -> KeyRanges.isOverlapping(range, location.getRange()))
                         .mapToLong(PartitionLocation::getEpoch)
@@ -93,21 +91,23 @@ final class RecoveryCommands {
                 .filter(location ->
                         KeyRanges.containsKey(range, location.getRange().getStartKey()))
                 .forEach(survivors::addLocations);
-        return command.setSurvivors(survivors).build().toByteString();
+        return createCommand(environment, survivors);
+    }
+
+    static ByteString createCommand(NodeEnvironment environment, SurvivingPartitions.Builder survivors) {
+        return LogCommand.newBuilder()
+                .setSkipVersions(true)
+                .setSurvivors(survivors
+                        .setFirstUnusedId(RandomIds.drawId(environment.createRandom()))
+                        .setOwnAddress(environment.getAddress()))
+                .build()
+                .toByteString();
     }
 
     private static boolean isSupersededBy(PartitionDescriptor partition, PartitionLocation owner) {
         return owner.getPartitionId() != partition.getPartitionId()
                 && KeyRanges.containsKey(owner.getRange(), partition.getRange().getStartKey())
                 && PartitionEpochs.hasLaterRecovery(owner.getEpoch(), partition.getEpoch());
-    }
-
-    /** Returns true if {@code owner} continues from a replica that lacks {@code key}, because its recovery with that key is lost. */
-    private static boolean survivesWithoutKey(
-            PartitionLocation owner, ByteString key, List<PartitionLocation> currentLocations) {
-        return currentLocations.stream()
-                .anyMatch(current -> current.getPartitionId() == owner.getPartitionId()
-                        && !KeyRanges.containsKey(current.getRange(), key));
     }
 
     private static List<PartitionLocation> parseLocations(List<ByteString> descriptions) {

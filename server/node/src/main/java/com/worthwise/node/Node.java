@@ -123,9 +123,15 @@ public final class Node {
     public boolean isReadyForRequests() {
         boolean routing = started
                 && !stopping
+                && describeTimelineConflict().isEmpty()
                 && (gateway == null || gateway.isReady())
                 && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
+    }
+
+    /** Returns why the node's timeline keeps it out of the cluster, or an empty string. */
+    public String describeTimelineConflict() {
+        return context.timeline().describeConflict();
     }
 
     /** Returns true if every local replica serves, so that another node may be restarted. */

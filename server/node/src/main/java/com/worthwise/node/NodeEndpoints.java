@@ -36,8 +36,9 @@ final class NodeEndpoints implements HttpHandler {
         int queryStart = request.uri().indexOf('?');
         return switch (queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart)) {
             case "/healthz" -> CompletableFuture.completedFuture(OK);
-            case "/readyz" -> CompletableFuture.completedFuture(isReadyForRequests() ? OK : NOT_READY);
-            case "/readyz/replicas" -> CompletableFuture.completedFuture(node.areReplicasReady() ? OK : NOT_READY);
+            case "/readyz" -> CompletableFuture.completedFuture(createReadinessResponse(isReadyForRequests()));
+            case "/readyz/replicas" ->
+                CompletableFuture.completedFuture(createReadinessResponse(node.areReplicasReady()));
             case "/metrics" -> CompletableFuture.supplyAsync(this::scrapeMetrics, environment.getWorkerExecutor());
             default -> {
                 HttpHandler gateway = node.getGateway();
@@ -72,6 +73,14 @@ final class NodeEndpoints implements HttpHandler {
     public FairPool getMemoryPool() {
         HttpHandler gateway = node.getGateway();
         return gateway == null ? HttpHandler.super.getMemoryPool() : gateway.getMemoryPool();
+    }
+
+    private HttpResponse createReadinessResponse(boolean ready) {
+        String conflict = node.describeTimelineConflict();
+        if (!conflict.isEmpty()) {
+            return HttpResponse.ofText(503, "not ready: " + conflict + "\n");
+        }
+        return ready ? OK : NOT_READY;
     }
 
     private boolean isReadyForRequests() {

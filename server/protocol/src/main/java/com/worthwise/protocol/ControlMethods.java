@@ -14,15 +14,17 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KnownNodes;
 import com.worthwise.protocol.message.LocatePartitionRequest;
-import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;
+import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -104,13 +106,21 @@ public final class ControlMethods {
     public static final RpcMethod<StringList, Empty> ANNOUNCE_CONTROLLER =
             new RpcMethod<>(323, "announce_controller", StringList.parser(), Empty.parser());
 
-    /** Any node, even while it opens its replicas. */
+    /** Any node on any timeline, even while it opens its replicas. */
     public static final RpcMethod<Empty, PeerAddresses> LIST_PEER_ADDRESSES =
-            new RpcMethod<>(329, "list_peer_addresses", Empty.parser(), PeerAddresses.parser());
+            new RpcMethod<>(341, "list_peer_addresses", Empty.parser(), PeerAddresses.parser());
 
-    /** One-way, from the leader to each log node that was declared lost. */
-    public static final RpcMethod<LostNodeNotice, Empty> NOTIFY_LOST_NODE =
-            new RpcMethod<>(330, "notify_lost_node", LostNodeNotice.parser(), Empty.parser());
+    /** Lets the node at the request's address join with its replicas again, although it was declared lost. */
+    public static final RpcMethod<NodeDescriptor, Empty> READMIT_NODE =
+            new RpcMethod<>(347, "readmit_node", NodeDescriptor.parser(), Empty.parser());
+
+    /** Begins the replacement of a partition without a majority. It has finished once the directory has the new partition. */
+    public static final RpcMethod<ReplacePartitionRequest, PartitionReplacement> REPLACE_PARTITION =
+            new RpcMethod<>(348, "replace_partition", ReplacePartitionRequest.parser(), PartitionReplacement.parser());
+
+    /** One-way, from a recovery to every node: a new partition that the directory cannot list yet. */
+    public static final RpcMethod<PartitionLocation, Empty> ANNOUNCE_PARTITION =
+            new RpcMethod<>(349, "announce_partition", PartitionLocation.parser(), Empty.parser());
 
     private ControlMethods() {}
 }

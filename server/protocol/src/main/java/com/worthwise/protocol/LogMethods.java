@@ -22,11 +22,13 @@ import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.PollChangesRequest;
 import com.worthwise.protocol.message.PollChangesResponse;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ReportBacklogsRequest;
 import com.worthwise.protocol.message.ReportBacklogsResponse;
+import com.worthwise.protocol.message.ResolveOverlapRequest;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.protocol.message.WriteRequest;
@@ -99,9 +101,9 @@ public final class LogMethods {
     public static final RpcMethod<ChangeMembershipRequest, Empty> CHANGE_MEMBERSHIP =
             new RpcMethod<>(211, "change_membership", ChangeMembershipRequest.parser(), Empty.parser());
 
-    /** The node with the surviving replica. */
-    public static final RpcMethod<ForceRecoveryRequest, Empty> FORCE_RECOVERY =
-            new RpcMethod<>(212, "force_recovery", ForceRecoveryRequest.parser(), Empty.parser());
+    /** Any log node. */
+    public static final RpcMethod<ForceRecoveryRequest, PartitionReplacement> FORCE_RECOVERY =
+            new RpcMethod<>(212, "force_recovery", ForceRecoveryRequest.parser(), PartitionReplacement.parser());
 
     /** Any node with serving replicas of the partitions. */
     public static final RpcMethod<PollChangesRequest, PollChangesResponse> POLL_CHANGES =
@@ -113,6 +115,10 @@ public final class LogMethods {
     /** A node that leads the partitions. */
     public static final RpcMethod<ReportBacklogsRequest, ReportBacklogsResponse> REPORT_BACKLOGS =
             new RpcMethod<>(241, "report_backlogs", ReportBacklogsRequest.parser(), ReportBacklogsResponse.parser());
+
+    /** The leader. */
+    public static final RpcMethod<ResolveOverlapRequest, PartitionDescriptor> RESOLVE_OVERLAP =
+            new RpcMethod<>(248, "resolve_overlap", ResolveOverlapRequest.parser(), PartitionDescriptor.parser());
 
     private LogMethods() {}
 }

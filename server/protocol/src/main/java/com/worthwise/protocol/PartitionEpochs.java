@@ -5,6 +5,12 @@ public final class PartitionEpochs {
     /** Exceeds the sum of all other increments, including those of the recoveries that lose nothing. */
     public static final long FORCED_RECOVERY_INCREMENT = 1L << 32;
 
+    /** A replaced partition can have had recoveries without a loss, each of which skips 2^36 versions. This covers 127 of them. */
+    private static final long VERSION_COUNT_PER_FORCED_RECOVERY = 1L << 43;
+
+    /** Keeps versions below 2^53. */
+    private static final long MAX_ALIGNED_RECOVERY_COUNT = 1000;
+
     private PartitionEpochs() {}
 
     public static long getRecoveryCount(long epoch) {
@@ -16,11 +22,8 @@ public final class PartitionEpochs {
         return getRecoveryCount(epoch) > getRecoveryCount(otherEpoch);
     }
 
-    /** Returns the error message for a node whose {@code knownEpoch} has a later recovery than the leader's {@code leaderEpoch}. */
-    public static String describeAbandonedRecovery(long partitionId, long knownEpoch, long leaderEpoch) {
-        return "partitionId=" + partitionId + " has epoch=" + leaderEpoch + ", but a store or gateway has epoch="
-                + knownEpoch + " from a forced recovery that this log lacks. Follow \"Recovery\" in docs/cli.md: the"
-                + " store and gateway nodes with that epoch need empty data directories, but they can also hold this log."
-                + " Empty one at a time, and only while every log partition has three serving replicas";
+    /** Returns the version after which a partition with {@code recoveryCount} continues, unless it has passed that. */
+    public static long getBaseVersion(long recoveryCount) {
+        return Math.min(recoveryCount, MAX_ALIGNED_RECOVERY_COUNT) * VERSION_COUNT_PER_FORCED_RECOVERY;
     }
 }

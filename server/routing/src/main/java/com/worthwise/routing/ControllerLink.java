@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
-import com.worthwise.protocol.message.LostNodeNotice;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;
@@ -13,6 +12,7 @@ import com.worthwise.protocol.message.StringList;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -51,9 +51,6 @@ public final class ControllerLink {
         default void handleHeartbeatResponse(HeartbeatResponse response) {}
 
         default void handleHeartbeatFailure() {}
-
-        /** Called before the node halts, because the controller that answered has declared it lost. */
-        default void handleLostNodeNotice(LostNodeNotice notice) {}
     }
 
     /** {@code seedAddresses} are the first members of the controller group. */
@@ -64,6 +61,15 @@ public final class ControllerLink {
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
         controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false);
+    }
+
+    /** Returns true if a controller has ever answered the node that owns {@code disk}. */
+    static boolean hasSavedAddresses(Disk disk) {
+        try {
+            return disk.readRecord(ADDRESSES_PATH).isPresent();
+        } catch (DiskException _) {
+            return true;
+        }
     }
 
     public NodeDescriptor getNode() {
@@ -111,13 +117,10 @@ public final class ControllerLink {
                 loop,
                 response -> {
                     if (response.getDeclaredLost()) {
-                        participants.forEach(
-                                participant -> participant.handleLostNodeNotice(response.getLostNodeNotice()));
                         environment.halt(
                                 "node " + node.getName() + " was declared lost by `worthwise recover` and cannot rejoin"
-                                        + " with its old data: start it with an empty data directory. If it served in"
-                                        + " a second cluster, keep the old one, which can have the only copy of"
-                                        + " that cluster's writes",
+                                        + " with its old data: start it with an empty data directory. Keep the old"
+                                        + " one if that recovery lost writes, because it can have their only copy",
                                 null);
                         return;
                     }

@@ -11,16 +11,19 @@ public record NodeContext(
         ControllerLink controllerLink,
         PartitionRouter router,
         FileTransfers fileTransfers,
-        PeerDiscovery peerDiscovery) {
+        PeerDiscovery peerDiscovery,
+        NodeTimeline timeline) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
         ControllerLink link = new ControllerLink(environment, node, seedAddresses);
         PartitionRouter router = new PartitionRouter(environment, link.getController());
         link.addParticipant(router);
-        PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router);
-        link.addParticipant(peerDiscovery);
-        peerDiscovery.registerHandler();
-        return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery);
+        NodeTimeline timeline = new NodeTimeline(environment, router);
+        link.addParticipant(timeline);
+        timeline.registerHandlers();
+        PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router, timeline);
+        peerDiscovery.registerHandlers();
+        return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery, timeline);
     }
 }

@@ -19,8 +19,10 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -45,8 +47,8 @@ public final class PartitionRouter implements ControllerLink.Participant {
     private final LogReachability reachability;
     private volatile LongFunction<ReadConfirmation> confirmationSource = _ -> ReadConfirmation.getDefaultInstance();
     private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
-    private final PartitionIndex<PartitionRoute> routeIndex =
-            new PartitionIndex<>(route -> route.range, route -> route.rangeEpoch);
+    private volatile PartitionIndex<PartitionRoute> routeIndex = createIndex();
+    private Set<Long> foreignPartitionIds = Set.of();
 
     public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
         this.environment = environment;
@@ -84,9 +86,31 @@ public final class PartitionRouter implements ControllerLink.Participant {
         return List.copyOf(routeIndex.getPartitionsByStartKey().values());
     }
 
-    /** Returns true if a forced recovery has returned the keys of {@code route} to an ancestor. */
+    /** Returns true if a forced recovery has given the keys of {@code route} to another partition, or this node's timeline lacks it. */
     public synchronized boolean isSuperseded(PartitionRoute route) {
-        return routeIndex.isSuperseded(route);
+        return foreignPartitionIds.contains(route.getPartitionId()) || routeIndex.isSuperseded(route);
+    }
+
+    List<Long> listKnownPartitionIds() {
+        return List.copyOf(routesById.keySet());
+    }
+
+    /** Routes no key to {@code partitionIds}, which belong to another timeline, and restores the routes that they superseded. */
+    synchronized void setForeignPartitionIds(Set<Long> partitionIds) {
+        if (partitionIds.equals(foreignPartitionIds)) {
+            return;
+        }
+        foreignPartitionIds = partitionIds;
+        PartitionIndex<PartitionRoute> index = createIndex();
+        routesById.values().stream()
+                .filter(route -> !partitionIds.contains(route.getPartitionId()))
+                .sorted(Comparator.comparingLong(route -> -route.rangeEpoch))
+                .forEach(index::putPartition);
+        routeIndex = index;
+    }
+
+    private static PartitionIndex<PartitionRoute> createIndex() {
+        return new PartitionIndex<>(route -> route.range, route -> route.rangeEpoch);
     }
 
     /** Returns the ID, epoch and range of each cached partition whose epoch counts a forced recovery. */
@@ -236,7 +260,9 @@ public final class PartitionRouter implements ControllerLink.Participant {
         if (epoch > route.rangeEpoch) {
             route.rangeEpoch = epoch;
             route.range = range;
-            routeIndex.putPartition(route);
+            if (!foreignPartitionIds.contains(route.getPartitionId())) {
+                routeIndex.putPartition(route);
+            }
         }
     }
 

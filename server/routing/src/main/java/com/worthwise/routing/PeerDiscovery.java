@@ -2,30 +2,26 @@ package com.worthwise.routing;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
-import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
-import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BinaryOperator;
 
 /**
- * Finds the running log nodes without a controller, for an operator's recovery. This node's disk can predate the nodes with the
+ * Finds the running nodes without a controller, for an operator's recovery. This node's disk can predate the nodes with the
  * best logs, so it also remembers who has called it, and asks every node whom that knows. Thread-safe.
  */
-public final class PeerDiscovery implements ControllerLink.Participant {
+public final class PeerDiscovery {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration NEW_PARTITION_TIMEOUT = Duration.ofSeconds(20);
 
     /** Longer than the interval at which a node without a leader sends heartbeats and report requests to each peer. */
     private static final long MIN_UPTIME_MILLIS = 5000;
@@ -34,20 +30,11 @@ public final class PeerDiscovery implements ControllerLink.Participant {
     private final ControllerLink link;
     private final PartitionRouter router;
     private final Set<String> knownAddresses = new ConcurrentSkipListSet<>();
-    private final AtomicLong knownRecoveryMillis = new AtomicLong();
+    private final NodeTimeline timeline;
     private volatile long earliestSearchMillis;
 
-    /**
-     * @param logAddresses the log nodes that answered
-     * @param recoveredPartitionsById the newest location that any node has cached of each partition with a forced recovery
-     * @param knownRecoveryMillis the latest recovery time that any controller has sent to any node
-     */
-    public record Result(
-            Set<String> logAddresses,
-            Map<Long, PartitionLocation> recoveredPartitionsById,
-            AtomicLong knownRecoveryMillis) {}
-
-    PeerDiscovery(NodeEnvironment environment, ControllerLink link, PartitionRouter router) {
+    PeerDiscovery(NodeEnvironment environment, ControllerLink link, PartitionRouter router, NodeTimeline timeline) {
+        this.timeline = timeline;
         this.router = router;
         this.environment = environment;
         this.link = link;
@@ -56,7 +43,11 @@ public final class PeerDiscovery implements ControllerLink.Participant {
     }
 
     /** Call it before the replicas are opened, so that a recovery waits for a log node that still replays its WAL. */
-    void registerHandler() {
+    void registerHandlers() {
+        environment.getTransport().registerHandler(ControlMethods.ANNOUNCE_PARTITION, location -> {
+            router.learnLocation(location);
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
         environment
                 .getTransport()
                 .registerHandler(
@@ -65,7 +56,7 @@ public final class PeerDiscovery implements ControllerLink.Participant {
                                 .setNode(link.getNode())
                                 .addAllAddresses(listKnownAddresses())
                                 .addAllRecoveredPartitions(router.listRecoveredPartitions())
-                                .setKnownRecoveryMillis(knownRecoveryMillis.get())
+                                .setTimelineStatus(timeline.getStatus())
                                 .build()));
     }
 
@@ -74,25 +65,38 @@ public final class PeerDiscovery implements ControllerLink.Participant {
         earliestSearchMillis = environment.getClock().getMonotonicMillis() + MIN_UPTIME_MILLIS;
     }
 
-    @Override
-    public void handleHeartbeatResponse(HeartbeatResponse response) {
-        knownRecoveryMillis.accumulateAndGet(response.getLastRecoveryMillis(), Math::max);
-    }
-
     public void addAddress(String address) {
         if (!address.isEmpty()) {
             knownAddresses.add(address);
         }
     }
 
-    /** Never fails. */
-    public CompletableFuture<Result> surveyNodes() {
+    /** Returns the answer of every reachable node on any timeline, in the order of their addresses. Never fails. */
+    public CompletableFuture<List<PeerAddresses>> surveyNodes() {
         long delayMillis =
                 Math.max(0, earliestSearchMillis - environment.getClock().getMonotonicMillis());
-        Result result = new Result(new ConcurrentSkipListSet<>(), new ConcurrentSkipListMap<>(), new AtomicLong());
+        Map<String, PeerAddresses> peersByAddress = new ConcurrentSkipListMap<>();
         return Futures.createDelay(environment.getTimer(), Duration.ofMillis(delayMillis))
-                .thenCompose(_ -> askNodes(listKnownAddresses(), new ConcurrentSkipListSet<>(), result))
-                .thenApply(_ -> result);
+                .thenCompose(_ -> askNodes(listKnownAddresses(), new ConcurrentSkipListSet<>(), peersByAddress))
+                .thenApply(_ -> List.copyOf(peersByAddress.values()));
+    }
+
+    /** Tells every reachable node about the new partition {@code partitionId}, once its only member at {@code address} leads it. */
+    public CompletableFuture<?> announcePartition(long partitionId, String address) {
+        PartitionRoute route = new PartitionRoute(
+                partitionId, new ReplicaGroupClient(environment, List.of(address), () -> {}, _ -> false));
+        return route.readPartition(CALL_TIMEOUT, NEW_PARTITION_TIMEOUT)
+                .thenAcceptBoth(surveyNodes(), (response, peers) -> {
+                    PartitionLocation location = PartitionLocation.newBuilder()
+                            .setPartitionId(partitionId)
+                            .setEpoch(response.getPartition().getEpoch())
+                            .setRange(response.getPartition().getRange())
+                            .addMemberAddresses(address)
+                            .build();
+                    peers.forEach(peer -> environment
+                            .getTransport()
+                            .send(peer.getNode().getAddress(), ControlMethods.ANNOUNCE_PARTITION, location));
+                });
     }
 
     private List<String> listKnownAddresses() {
@@ -101,33 +105,26 @@ public final class PeerDiscovery implements ControllerLink.Participant {
     }
 
     private CompletableFuture<Boolean> askNodes(
-            Collection<String> addresses, Set<String> visitedAddresses, Result result) {
+            Collection<String> addresses, Set<String> visitedAddresses, Map<String, PeerAddresses> peersByAddress) {
         List<String> newAddresses =
                 addresses.stream().filter(visitedAddresses::add).toList();
         return Futures.collectResults(newAddresses.stream()
-                        .map(address -> askNode(address, visitedAddresses, result))
+                        .map(address -> askNode(address, visitedAddresses, peersByAddress))
                         .toList())
                 .thenApply(_ -> true);
     }
 
-    private CompletableFuture<Boolean> askNode(String address, Set<String> visitedAddresses, Result result) {
+    private CompletableFuture<Boolean> askNode(
+            String address, Set<String> visitedAddresses, Map<String, PeerAddresses> peersByAddress) {
         return environment
                 .getTransport()
                 .call(address, ControlMethods.LIST_PEER_ADDRESSES, Empty.getDefaultInstance(), CALL_TIMEOUT)
                 .exceptionally(_ -> PeerAddresses.getDefaultInstance())
                 .thenCompose(peers -> {
-                    if (peers.getNode().getRolesList().contains(Role.LOG)) {
-                        result.logAddresses().add(peers.getNode().getAddress());
+                    if (peers.hasNode()) {
+                        peersByAddress.put(peers.getNode().getAddress(), peers);
                     }
-                    for (PartitionLocation location : peers.getRecoveredPartitionsList()) {
-                        result.recoveredPartitionsById()
-                                .merge(
-                                        location.getPartitionId(),
-                                        location,
-                                        BinaryOperator.maxBy(Comparator.comparingLong(PartitionLocation::getEpoch)));
-                    }
-                    result.knownRecoveryMillis().accumulateAndGet(peers.getKnownRecoveryMillis(), Math::max);
-                    return askNodes(peers.getAddressesList(), visitedAddresses, result);
+                    return askNodes(peers.getAddressesList(), visitedAddresses, peersByAddress);
                 });
     }
 }

@@ -233,10 +233,6 @@ final class FeedFollower implements FeedFetch.Listener {
         }
         failureCount = 0;
         timeoutCount = 0;
-        if (tracker.hasAbandonedRecovery()) {
-            // The leader that lacked the recovery can have been that of a second cluster, which has stopped since.
-            tracker.checkLastRecovery();
-        }
         long knownEpoch = tracker.getDescriptor().getEpoch();
         if (response.hasPartition()) {
             tracker.learnDescriptor(response.getPartition());
@@ -372,7 +368,6 @@ final class FeedFollower implements FeedFetch.Listener {
         if (++failureCount % memberCount == 0) {
             // If no member answers this either, the router asks the controller for the members.
             context.router().refreshDescriptor(route);
-            tracker.checkLastRecovery();
             loop.schedule(RetryPolicy.BACKGROUND.getDelay(failureCount / memberCount), this::fetchChanges);
         } else {
             fetchChanges();

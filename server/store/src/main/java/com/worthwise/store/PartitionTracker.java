@@ -1,7 +1,6 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
@@ -25,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the shard table of the partition that holds a replica's range, into a child after a split, and keeps the
+ * Follows the shard table of the partition that holds a replica's range, into a child or a replacement, and keeps the
  * replica's manifest current. It runs on the replica's loop; its getters are thread-safe.
  *
  * <p>Replica IDs are never reused, so a replica is retired for good once a descriptor that is newer than its manifest
@@ -50,11 +49,6 @@ final class PartitionTracker {
     private volatile @Nullable ShardDescriptor replacedShard;
     private long replacedAtMillis;
     private long failureCount;
-
-    /** The manifest's epoch when the leader last lacked its forced recovery, or -1. */
-    private volatile long abandonedEpoch = -1;
-
-    private volatile String abandonmentCause = "";
 
     PartitionTracker(
             StoreContext context, ReplicaFiles files, ReplicaManifest manifest, EventLoop loop, Runnable onChange) {
@@ -110,12 +104,10 @@ final class PartitionTracker {
             return;
         }
         PartitionRoute askedRoute = route;
-        long knownEpoch = manifest.getLocation().getEpoch();
         Futures.handleOnLoop(
                 readPartition(askedRoute),
                 loop,
                 response -> {
-                    compareEpochs(knownEpoch, response.getPartition());
                     learnDescriptor(response.getPartition());
                     if (askedRoute.getPartitionId() != route.getPartitionId() || descriptor.getEpoch() == 0) {
                         loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion);
@@ -125,34 +117,6 @@ final class PartitionTracker {
                     }
                 },
                 _ -> loop.schedule(RetryPolicy.BACKGROUND.getDelay(++failureCount), this::requestStartVersion));
-    }
-
-    /** Asks the leader whether its log has the last forced recovery that this replica knows, if there is one. */
-    void checkLastRecovery() {
-        long knownEpoch = manifest.getLocation().getEpoch();
-        if (PartitionEpochs.getRecoveryCount(knownEpoch) > 0) {
-            Futures.handleOnLoop(
-                    readPartition(route),
-                    loop,
-                    response -> {
-                        boolean wasAbandoned = hasAbandonedRecovery();
-                        compareEpochs(knownEpoch, response.getPartition());
-                        if (hasAbandonedRecovery() != wasAbandoned) {
-                            onChange.run();
-                        }
-                    },
-                    _ -> {});
-        }
-    }
-
-    /** Returns true if the replica has followed a forced recovery that the leader's log lacks. */
-    boolean hasAbandonedRecovery() {
-        return abandonedEpoch == getPartitionEpoch();
-    }
-
-    /** Returns the error message that applies while {@link #hasAbandonedRecovery} holds. */
-    String getAbandonmentCause() {
-        return abandonmentCause;
     }
 
     /** Acts on {@code partition} if it is the newest descriptor of the tracked partition. */
@@ -186,9 +150,7 @@ final class PartitionTracker {
             learnDescriptor(cached);
         }
         if (!retired && context.router().isSuperseded(route)) {
-            // If the ancestor lists this replica ID, the controller assigns it again once it is deleted.
-            retired = true;
-            onChange.run();
+            followReplacement();
         }
         List<String> members = route.getClient().getMemberAddresses();
         if (!retired && !manifest.getLocation().getMemberAddressesList().containsAll(members)) {
@@ -276,15 +238,30 @@ final class PartitionTracker {
                 : router.learnLocation(location);
     }
 
-    /** {@code current} is the result of a linearizable read that began after the replica had learned {@code knownEpoch}. */
-    private void compareEpochs(long knownEpoch, PartitionDescriptor current) {
-        boolean abandoned = PartitionEpochs.hasLaterRecovery(knownEpoch, current.getEpoch());
-        if (abandoned && abandonedEpoch != knownEpoch) {
-            abandonmentCause =
-                    PartitionEpochs.describeAbandonedRecovery(current.getPartitionId(), knownEpoch, current.getEpoch());
-            LOGGER.error("replicaId={} cannot serve: {}", manifest.getReplicaId(), abandonmentCause);
+    /** Moves to the partition that now holds the replica's range, if that continues the log which the replica has applied. */
+    private void followReplacement() {
+        PartitionRoute owner = context.router().findRoute(getRange().getStartKey());
+        if (owner == null) {
+            return;
         }
-        abandonedEpoch = abandoned ? knownEpoch : -1;
+        PartitionDescriptor replacement = owner.getDescriptor();
+        if (replacement == null) {
+            context.router().refreshDescriptor(owner);
+        } else if (replacement.getLostVersionsList().stream()
+                .anyMatch(lost -> lost.getSourcePartitionId() == route.getPartitionId())) {
+            LOGGER.info(
+                    "replica follows a forced recovery: replicaId={} partitionId={} newPartitionId={}",
+                    manifest.getReplicaId(),
+                    route.getPartitionId(),
+                    owner.getPartitionId());
+            route = owner;
+            descriptor = PartitionDescriptor.getDefaultInstance();
+            learnDescriptor(replacement);
+        } else {
+            // If the owner lists this replica ID, the controller assigns it again once it is deleted.
+            retired = true;
+            onChange.run();
+        }
     }
 
     private void followChild(PartitionDescriptor parent) {

@@ -161,11 +161,6 @@ final class ReadScheduler implements ReadAdmission {
     }
 
     static RpcException createUnavailableFailure(StoreReplica replica) {
-        if (replica.hasAbandonedRecovery()) {
-            return new RpcException(
-                    RpcStatus.UNAVAILABLE,
-                    "replicaId=" + replica.getReplicaId() + " cannot serve: " + replica.getAbandonmentCause());
-        }
         return new RpcException(
                 RpcStatus.UNAVAILABLE,
                 "replicaId=" + replica.getReplicaId() + " is not ready: state=" + replica.getState() + " epoch="

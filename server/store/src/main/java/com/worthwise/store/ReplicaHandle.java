@@ -37,13 +37,8 @@ public interface ReplicaHandle {
     /** Returns CATCHING_UP, READY_FOR_CUT_OVER, SERVING or RETIRED. A retired replica stays open for a grace period. */
     StoreReplicaStatus.State getState();
 
-    /** Returns true once the replica has applied everything that was committed when it was opened, unless it {@link #hasAbandonedRecovery}. */
+    /** Returns true once the replica has applied everything that was committed when it was opened. */
     boolean hasCaughtUp();
-
-    /** Returns true while the log's leader lacks a forced recovery that the replica has followed, so that their versions are not comparable. */
-    default boolean hasAbandonedRecovery() {
-        return false;
-    }
 
     long getAppliedVersion();
 

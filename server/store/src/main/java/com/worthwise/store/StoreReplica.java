@@ -173,10 +173,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return tracker.getPartitionEpoch();
     }
 
-    String getAbandonmentCause() {
-        return tracker.getAbandonmentCause();
-    }
-
     boolean wasOpenedIncomplete() {
         return openedIncomplete;
     }
@@ -241,7 +237,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 .setPartitionId(getRoute().getPartitionId())
                 .setShardId(getShard().getShardId())
                 .setState(state)
-                .setAbandonedRecovery(hasAbandonedRecovery())
                 .setAppliedVersion(checkpoint.getAppliedVersion())
                 .setChunkCount(Math.max(0, checkpoint.getChunkCount()))
                 .setCopyingFiles(copier != null && copier.isCopyingFiles())
@@ -296,12 +291,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
 
     @Override
     public boolean hasCaughtUp() {
-        return caughtUp && !awaitingReset && !hasAbandonedRecovery();
-    }
-
-    @Override
-    public boolean hasAbandonedRecovery() {
-        return tracker.hasAbandonedRecovery();
+        return caughtUp && !awaitingReset;
     }
 
     @Override
@@ -336,7 +326,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return sourceVersion >= tracker.getStartVersion()
                 && tracker.getStartVersion() >= 0
                 && !tracker.isRetired()
-                && !hasAbandonedRecovery()
                 && !isTransitionTarget()
                 && getShard().getOwnerReplicaId() == replicaId;
     }
@@ -526,11 +515,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             >= Math.max(tracker.getStartVersion(), checkpoint.getBarrierVersion());
         }
         readyToServe = readyToServe || (caughtUp && openStore.isReadyToServe());
-        if (!readyToServe
-                || handoverCount > 0
-                || awaitingReset
-                || recovery.leavesReadsToPeer()
-                || tracker.hasAbandonedRecovery()) {
+        if (!readyToServe || handoverCount > 0 || awaitingReset || recovery.leavesReadsToPeer()) {
             return State.CATCHING_UP;
         }
         if (!isTransitionTarget()) {

@@ -13,6 +13,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcHandler;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.TimelineFilter;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.simulator.SimulatedNetwork.Message;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class SimulatedTransport implements Transport {
     private final SimulatedNetwork network;
     private final SimulatedNode node;
     private final HandlerRegistry handlers = new HandlerRegistry();
+    private final TimelineFilter timelineFilter = new TimelineFilter();
     private final List<Consumer<String>> disconnectListeners = new ArrayList<>();
     private final Set<SimulatedTransport> connectedClients = new LinkedHashSet<>();
     private final Map<Long, Runnable> resetsByOpenCallId = new LinkedHashMap<>();
@@ -47,6 +49,7 @@ final class SimulatedTransport implements Transport {
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = startCall(address, timeout);
+        long timelineId = timelineFilter.getTimelineId();
         sendMessage(
                 address,
                 method,
@@ -54,8 +57,7 @@ final class SimulatedTransport implements Transport {
                 request,
                 false,
                 payload -> connect(address, result, server -> {
-                    server.handlers
-                            .dispatchRequest(method, reparseMessage(method.requestParser(), payload))
+                    server.dispatchRequest(timelineId, method, reparseMessage(method.requestParser(), payload))
                             .whenComplete((response, failure) -> {
                                 if (failure != null) {
                                     server.sendFailure(this, result, failure);
@@ -76,12 +78,14 @@ final class SimulatedTransport implements Transport {
 
     @Override
     public <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message) {
+        long timelineId = timelineFilter.getTimelineId();
         sendMessage(address, method, false, message, true, payload -> {
             CompletableFuture<Boolean> noResponse = CompletableFuture.completedFuture(true);
             connect(
                     address,
                     noResponse,
-                    server -> server.handlers.dispatchRequest(method, reparseMessage(method.requestParser(), payload)));
+                    server -> server.dispatchRequest(
+                            timelineId, method, reparseMessage(method.requestParser(), payload)));
         });
     }
 
@@ -105,6 +109,11 @@ final class SimulatedTransport implements Transport {
     @Override
     public void addDisconnectListener(Consumer<String> listener) {
         disconnectListeners.add(listener);
+    }
+
+    @Override
+    public void setTimelineId(long timelineId) {
+        timelineFilter.setTimelineId(timelineId);
     }
 
     void setHttpHandler(HttpHandler handler) {
@@ -133,6 +142,16 @@ final class SimulatedTransport implements Transport {
         resetsByOpenCallId.values().forEach(Runnable::run);
         connectedClients.forEach(client ->
                 resetConnection(node.getAddress(), client, new CompletableFuture<>(), RpcStatus.CONNECTION_LOST));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> dispatchRequest(
+            long callerTimelineId, RpcMethod<Q, R> method, Q request) {
+        try {
+            timelineFilter.checkCaller(callerTimelineId, method.id());
+        } catch (RpcException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return handlers.dispatchRequest(method, request);
     }
 
     private void serveHttp(SimulatedTransport client, HttpRequest request, CompletableFuture<HttpResponse> result) {

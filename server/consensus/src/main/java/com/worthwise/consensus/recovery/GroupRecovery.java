@@ -7,6 +7,10 @@ import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.RecoveryAuthority;
+import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.protocol.message.PartitionReplacement;
+import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -28,46 +32,84 @@ public final class GroupRecovery {
         this.group = group;
     }
 
-    /** Runs {@link #forceBestReplica} for a group that has a replica on this node or on one of its peers. */
-    public static CompletableFuture<Empty> forceGroup(HostContext host, long groupId) {
-        return host.epochs.recordedMemberships.fetchDirectory().thenCompose(directory -> {
-            Set<String> addresses = new TreeSet<>(directory.logAddresses());
-            addresses.add(host.environment.getAddress());
-            return ClusterSurvey.surveyGroups(
-                            host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships())
-                    .thenCompose(groups -> groups.stream()
-                            .filter(group -> group.groupId() == groupId)
-                            .findFirst()
-                            .map(group -> new GroupRecovery(host, group)
-                                    .forceBestReplica(groups, directory.recoveredDescriptions()))
-                            .orElseGet(() -> rejectRecovery(groupId, "no reachable node has a replica")));
-        });
+    /** Runs {@link #forceRecovery} for a group that the directory lists, or that has a reachable replica. */
+    public static CompletableFuture<PartitionReplacement> forceGroup(HostContext host, long groupId) {
+        return host.recoveryAuthority
+                .resolveTimelineConflict(true)
+                .thenCompose(_ -> host.epochs.recordedMemberships.fetchDirectory())
+                .thenCompose(directory -> {
+                    Set<String> addresses = new TreeSet<>(directory.logAddresses());
+                    addresses.add(host.environment.getAddress());
+                    return ClusterSurvey.surveyGroups(
+                                    host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships())
+                            .thenCompose(groups -> groups.stream()
+                                    .filter(group -> group.groupId() == groupId)
+                                    .findFirst()
+                                    .map(group -> new GroupRecovery(host, group)
+                                            .forceRecovery(groups, directory.recoveredDescriptions()))
+                                    .orElseGet(() -> rejectRecovery(
+                                            groupId,
+                                            directory.replacedPartitionIds().contains(groupId)
+                                                    ? "the partition has already been replaced"
+                                                    : "no reachable node knows the group")));
+                });
     }
 
-    /** Makes the reachable replica with the best log the only voter, and tells it which of {@code allGroups} survive. */
-    CompletableFuture<Empty> forceBestReplica(List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
+    /**
+     * Continues the group without its majority. The reachable replica with the best log becomes the only voter, and is told which
+     * of {@code allGroups} survive. The controller continues on a new timeline, and a partition under a new ID. A partition
+     * without any usable replica is replaced by an empty one.
+     */
+    CompletableFuture<PartitionReplacement> forceRecovery(
+            List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
+        long groupId = group.groupId();
+        RecoveryAuthority authority = host.recoveryAuthority;
         ReplicaSummary leader = group.findLeader().orElse(null);
         if (leader != null) {
             return rejectRecovery(
-                    group.groupId(),
-                    "the group has the leader " + leader.getReplica().getAddress());
+                    groupId, "the group has the leader " + leader.getReplica().getAddress());
+        }
+        if (group.isLostPartition()) {
+            return authority
+                    .startReplacement(groupId, ReplacePartitionRequest.Source.NOTHING)
+                    .thenCompose(replacement -> publishReplacement(replacement, ""));
         }
         ReplicaSummary best = group.findBestReplica().orElse(null);
         if (best == null) {
-            return rejectRecovery(group.groupId(), "no reachable replica has a complete state");
+            return rejectRecovery(groupId, "no reachable replica has a complete state");
         }
+        String survivorAddress = best.getReplica().getAddress();
+        RecoveryStep.Builder step = createForceStep(allGroups, recoveredDescriptions);
+        if (groupId == ReplicaContext.CONTROLLER_GROUP_ID) {
+            return authority
+                    .startTimeline(survivorAddress)
+                    .thenCompose(_ -> sendStep(best, step))
+                    .thenApply(_ -> PartitionReplacement.getDefaultInstance());
+        }
+        return authority
+                .startReplacement(groupId, ReplacePartitionRequest.Source.SURVIVOR)
+                .thenCompose(replacement -> sendStep(best, step.setNewGroupId(replacement.getNewPartitionId()))
+                        .thenCompose(_ -> publishReplacement(replacement, survivorAddress)));
+    }
+
+    private CompletableFuture<PartitionReplacement> publishReplacement(
+            PartitionReplacement replacement, String survivorAddress) {
+        return host.recoveryAuthority
+                .publishReplacement(replacement, survivorAddress)
+                .thenApply(_ -> replacement);
+    }
+
+    private RecoveryStep.Builder createForceStep(List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
         List<ByteString> descriptions = allGroups.stream()
                 // A replica that a recovery has removed can have a longer log than the leader.
                 .flatMap(other -> other.findLeader().or(other::findBestReplica).stream())
                 .map(ReplicaSummary::getStateDescription)
                 .filter(description -> !description.isEmpty())
                 .toList();
-        return sendStep(
-                best,
-                RecoveryStep.newBuilder()
-                        .setForceAfterTerm(group.getHighestTerm())
-                        .addAllStateDescriptions(descriptions)
-                        .addAllRecoveredDescriptions(recoveredDescriptions));
+        return RecoveryStep.newBuilder()
+                .setForceAfterTerm(group.getHighestTerm())
+                .addAllStateDescriptions(descriptions)
+                .addAllRecoveredDescriptions(recoveredDescriptions);
     }
 
     /** Lets the replicas that wait under the restart rule skip the unreachable members, if a majority is intact. */
@@ -107,7 +149,7 @@ public final class GroupRecovery {
                         STEP_TIMEOUT);
     }
 
-    private static CompletableFuture<Empty> rejectRecovery(long groupId, String reason) {
+    private static CompletableFuture<PartitionReplacement> rejectRecovery(long groupId, String reason) {
         return CompletableFuture.failedFuture(
                 new RpcException(RpcStatus.REJECTED, "cannot force recovery, since " + reason + ": group=" + groupId));
     }

@@ -6,6 +6,7 @@ import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.replica.ReplicaContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,19 @@ record GroupSummary(
         return isMembershipKnown()
                 && listCurrentMemberships().stream()
                         .allMatch(membership -> 2 * countIntactVoters(membership) > membership.getVotersCount());
+    }
+
+    /**
+     * Returns true if the group is a partition with nothing to continue from. An incomplete replica with a log can still finish its
+     * copy or repair if another one has a log, or if every member answers.
+     */
+    boolean isLostPartition() {
+        long logCount = replicas.stream()
+                .filter(replica -> replica.getReport().getLast().getIndex() > 0)
+                .count();
+        return groupId != ReplicaContext.CONTROLLER_GROUP_ID
+                && findBestReplica().isEmpty()
+                && logCount <= (listUnreachableMembers().isEmpty() ? 0 : 1);
     }
 
     /** Returns true if every possible quorum includes a reachable voter that has its state. */

@@ -7,6 +7,7 @@ import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * still has the node, so a failed step or an interrupted recovery is simply repeated. One round runs at a time.
  *
  * <p>A group with a majority of intact voters keeps its members: they skip the lost node in the restart rule, copy the
- * best log and elect a leader. Any other group continues from its best replica alone.
+ * best log and elect a leader. Any other group is forced, as {@link GroupRecovery#forceRecovery} describes.
  */
 public final class LostNodeRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostNodeRecovery.class);
@@ -46,14 +47,14 @@ public final class LostNodeRecovery {
     private final boolean dataLossAccepted;
     private final long deadlineMillis;
     private final Set<Long> affectedGroupIds = new TreeSet<>();
-    private final Set<Long> lossyGroupIds;
+    private final LossReport report;
+    private final Set<Long> replacedPartitionIds = new ConcurrentSkipListSet<>();
     private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
     private final Set<ByteString> recoveredDescriptions = new CopyOnWriteArraySet<>();
     private int settledRoundCount;
 
-    /** @param lossyGroupIds a thread-safe set, to which a group is added before it is forced with a possible loss */
-    public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, Set<Long> lossyGroupIds) {
-        this.lossyGroupIds = lossyGroupIds;
+    public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, LossReport report) {
+        this.report = report;
         this.host = host;
         this.lostAddress = lostAddress;
         this.dataLossAccepted = dataLossAccepted;
@@ -94,7 +95,8 @@ public final class LostNodeRecovery {
 
     private CompletableFuture<RecoverLostNodeResponse> advanceGroups(List<GroupSummary> allGroups) {
         List<GroupSummary> groups = allGroups.stream()
-                .filter(group -> group.findMember(lostAddress).isPresent())
+                .filter(group ->
+                        group.findMember(lostAddress).isPresent() && !replacedPartitionIds.contains(group.groupId()))
                 .toList();
         groups.forEach(group -> affectedGroupIds.add(group.groupId()));
         // No partition can finish the restart rule before the controller registers its nodes.
@@ -105,10 +107,11 @@ public final class LostNodeRecovery {
                 .orElse(groups);
         settledRoundCount = nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
         boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
-        if ((settled && nextGroups.stream().allMatch(group -> isRefused(group) || isAbandoned(group)))
-                || host.getNowMillis() >= deadlineMillis) {
+        if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
             return CompletableFuture.completedFuture(createResponse(groups));
         }
+        // A survivor that has missed a split has rows of the lost child, so empty partitions are created last.
+        boolean onlyLostPartitions = nextGroups.stream().allMatch(GroupSummary::isLostPartition);
         List<CompletableFuture<Empty>> steps = new ArrayList<>();
         for (GroupSummary group : nextGroups) {
             GroupRecovery recovery = new GroupRecovery(host, group);
@@ -116,11 +119,12 @@ public final class LostNodeRecovery {
                 steps.add(recovery.releaseWaitingReplicas()
                         .thenCompose(_ -> recovery.removeMember(
                                 group.findMember(lostAddress).orElseThrow())));
-            } else if (settled && !isRefused(group) && !isAbandoned(group)) {
+            } else if (settled && !isRefused(group) && (onlyLostPartitions || !group.isLostPartition())) {
                 if (!group.hasAllCommittedEntries()) {
-                    lossyGroupIds.add(group.groupId());
+                    report.lossyGroupIds.add(group.groupId());
                 }
-                steps.add(recovery.forceBestReplica(allGroups, List.copyOf(recoveredDescriptions)));
+                steps.add(recovery.forceRecovery(allGroups, List.copyOf(recoveredDescriptions))
+                        .thenApply(this::recordReplacement));
             }
         }
         if (settled) {
@@ -144,6 +148,7 @@ public final class LostNodeRecovery {
 
     private void mergeDirectory(RecoveryDirectory directory) {
         logAddresses.addAll(directory.logAddresses());
+        replacedPartitionIds.addAll(directory.replacedPartitionIds());
         recoveredDescriptions.addAll(directory.recoveredDescriptions());
         directory.indexMemberships().forEach(recordedMemberships::putIfAbsent);
     }
@@ -156,11 +161,12 @@ public final class LostNodeRecovery {
         return !dataLossAccepted && !hasQuorum(group) && !group.hasAllCommittedEntries();
     }
 
-    /** Returns true if the operator accepts the loss of a partition that has nothing to continue from. */
-    private boolean isAbandoned(GroupSummary group) {
-        return dataLossAccepted
-                && group.replicas().stream()
-                        .allMatch(replica -> replica.getReport().getLast().getIndex() == 0);
+    private Empty recordReplacement(PartitionReplacement replacement) {
+        if (replacement.getNewPartitionId() != replacement.getPartitionId()) {
+            replacedPartitionIds.add(replacement.getPartitionId());
+            report.replacementsByPartitionId.put(replacement.getPartitionId(), replacement);
+        }
+        return Empty.getDefaultInstance();
     }
 
     private RecoverLostNodeResponse createResponse(List<GroupSummary> remainingGroups) {
@@ -170,16 +176,14 @@ public final class LostNodeRecovery {
             affectedGroupIds.remove(group.groupId());
             if (isRefused(group)) {
                 response.addRefusedGroupIds(group.groupId());
-            } else if (isAbandoned(group)) {
-                response.addAbandonedGroupIds(group.groupId());
-                lossyGroupIds.add(group.groupId());
             } else {
                 response.addPendingGroupIds(group.groupId());
             }
         }
-        affectedGroupIds.removeAll(lossyGroupIds);
+        affectedGroupIds.removeAll(report.lossyGroupIds);
         return response.addAllRecoveredGroupIds(affectedGroupIds)
-                .addAllLossyGroupIds(lossyGroupIds)
+                .addAllLossyGroupIds(report.lossyGroupIds)
+                .addAllReplacements(report.replacementsByPartitionId.values())
                 .build();
     }
 }

@@ -11,6 +11,8 @@ import java.util.function.IntSupplier;
 
 /** What the replicas of a node share. Thread-safe. */
 public final class HostContext {
+    public volatile RecoveryAuthority recoveryAuthority = RecoveryAuthority.NONE;
+
     public final NodeEnvironment environment;
     public final FileTransfers fileTransfers;
     public final WriteAheadLog wal;

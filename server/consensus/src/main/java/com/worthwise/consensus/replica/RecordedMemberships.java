@@ -17,7 +17,7 @@ public final class RecordedMemberships {
     private volatile Map<Long, MembershipRecord> membershipsByPartitionId = Map.of();
     private volatile MembershipRecord controllerMembership = MembershipRecord.getDefaultInstance();
     private volatile Supplier<CompletableFuture<RecoveryDirectory>> directoryReader =
-            () -> CompletableFuture.completedFuture(new RecoveryDirectory(Set.of(), List.of(), List.of()));
+            () -> CompletableFuture.completedFuture(new RecoveryDirectory(Set.of(), List.of(), List.of(), Set.of()));
 
     /** Returns the default instance if the controller has told this process nothing about {@code groupId}. */
     public MembershipRecord getMembership(long groupId) {

@@ -65,5 +65,5 @@ export function findReportedValue(shard, field) {
 }
 
 export function hasReport(nodeOrReplica) {
-  return !["down", "unreachable", "unknown", "starting"].includes(nodeOrReplica.state);
+  return !["down", "other_timeline", "unreachable", "unknown", "starting"].includes(nodeOrReplica.state);
 }

@@ -42,12 +42,6 @@ public final class PartitionState {
     /** More writes than a replica can be behind by. */
     private static final long SKIPPED_VERSION_COUNT = 1L << 36;
 
-    /** A replica that continues alone can also have missed skips. This covers 127 of them. */
-    private static final long VERSION_COUNT_PER_FORCED_RECOVERY = 1L << 43;
-
-    /** Keeps versions below 2^53. Later forced recoveries skip only {@link #SKIPPED_VERSION_COUNT}. */
-    private static final long MAX_ALIGNED_RECOVERY_COUNT = 1000;
-
     private static final long CHILD_APPLIED_INDEX = 1;
 
     /** The listener gets the changes of about this many bytes of rows at a time. Parsed, they can take 25 times as much. */
@@ -182,13 +176,16 @@ public final class PartitionState {
                     PartitionEpochs.getRecoveryCount(command.getSurvivors().getHighestKnownEpoch());
             long newCount = Math.max(ownCount, knownCount) + 1;
             recoveryCountIncrement = newCount - ownCount;
-            beforeVersion = Math.max(
-                    beforeVersion, Math.min(newCount, MAX_ALIGNED_RECOVERY_COUNT) * VERSION_COUNT_PER_FORCED_RECOVERY);
+            beforeVersion = Math.max(beforeVersion, PartitionEpochs.getBaseVersion(newCount));
         }
         PositionRow skipped =
                 position.toBuilder().setAppliedVersion(beforeVersion).build();
         PartitionDescriptor recovered = new ShardTableEditor(applied.partition())
-                .recordLostVersions(afterVersion, beforeVersion, recoveryCountIncrement);
+                .recordLostVersions(
+                        afterVersion,
+                        beforeVersion,
+                        recoveryCountIncrement,
+                        command.getSurvivors().getSourcePartitionId());
         MissedSplits.Result result = new MissedSplits(recovered, command.getSurvivors())
                 .divideRange(applied.partition().getEpoch(), position.getAppliedIndex());
         for (MissedSplits.Child child : result.newChildren()) {
@@ -200,6 +197,18 @@ public final class PartitionState {
         listener.onVersionsAssigned(afterVersion, skipped, List.of());
         storePartition(
                 result.partition(), skipped, !result.partition().getRange().equals(recovered.getRange()));
+    }
+
+    /** An empty partition that replaces a lost one must assign none of that one's versions again. */
+    private PositionRow skipToBaseVersion(PositionRow position, ChangePartitionRequest.Initialize initialize) {
+        if (initialize.getRecoveryCount() == 0) {
+            return position;
+        }
+        PositionRow skipped = position.toBuilder()
+                .setAppliedVersion(PartitionEpochs.getBaseVersion(initialize.getRecoveryCount()))
+                .build();
+        listener.onVersionsAssigned(position.getAppliedVersion(), skipped, List.of());
+        return skipped;
     }
 
     private void storePartition(PartitionDescriptor partition, PositionRow position, boolean rangeReduced) {
@@ -237,7 +246,7 @@ public final class PartitionState {
                     request.getSplitPartition().getChildMembersList(),
                     childDatabase -> initializeChild(childDatabase, child, position));
         }
-        storePartition(result.partition(), position, child != null);
+        storePartition(result.partition(), skipToBaseVersion(position, request.getInitialize()), child != null);
         return result.partition();
     }
 

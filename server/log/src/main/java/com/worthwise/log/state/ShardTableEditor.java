@@ -37,7 +37,7 @@ final class ShardTableEditor {
     private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
 
     private final PartitionDescriptor current;
-    private final long newEpoch;
+    private long newEpoch;
 
     /** The descriptor after a change, and the first descriptor of the child if the change is a partition split. */
     record Result(PartitionDescriptor partition, @Nullable PartitionDescriptor child) {}
@@ -54,8 +54,11 @@ final class ShardTableEditor {
         requireValid(
                 request.hasInitialize() == (current.getEpoch() == 0),
                 "a partition is initialized by its first change only: currentEpoch=" + current.getEpoch());
-        PartitionDescriptor.Builder next =
-                current.toBuilder().setPartitionId(request.getPartitionId()).setEpoch(newEpoch);
+        newEpoch += request.getInitialize().getRecoveryCount() * PartitionEpochs.FORCED_RECOVERY_INCREMENT;
+        // An entry from before a forced recovery names the partition's former ID.
+        PartitionDescriptor.Builder next = current.toBuilder()
+                .setPartitionId(current.getPartitionId() == 0 ? request.getPartitionId() : current.getPartitionId())
+                .setEpoch(newEpoch);
         PartitionDescriptor child = null;
         switch (request.getChangeCase()) {
             case INITIALIZE -> initializeTable(request.getInitialize(), next);
@@ -76,11 +79,15 @@ final class ShardTableEditor {
      * Returns the descriptor after a recovery. Its epochs are above those that the lost entries assigned.
      *
      * @param recoveryCountIncrement 0 unless one replica continues alone
+     * @param sourcePartitionId the partition's ID before the recovery, or 0
      */
-    PartitionDescriptor recordLostVersions(long afterVersion, long beforeVersion, long recoveryCountIncrement) {
+    PartitionDescriptor recordLostVersions(
+            long afterVersion, long beforeVersion, long recoveryCountIncrement, long sourcePartitionId) {
         PartitionDescriptor.Builder next = current.toBuilder()
-                .addLostVersions(
-                        LostVersions.newBuilder().setAfterVersion(afterVersion).setBeforeVersion(beforeVersion));
+                .addLostVersions(LostVersions.newBuilder()
+                        .setAfterVersion(afterVersion)
+                        .setBeforeVersion(beforeVersion)
+                        .setSourcePartitionId(sourcePartitionId));
         if (current.getEpoch() != 0) {
             next.setEpoch(current.getEpoch()
                     + (recoveryCountIncrement > 0

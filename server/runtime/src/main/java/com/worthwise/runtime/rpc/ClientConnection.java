@@ -44,6 +44,7 @@ final class ClientConnection {
     private boolean batching;
     private boolean connecting;
     private long lastCallId;
+    private long announcedTimelineId;
     private long reconnectAtNanos = System.nanoTime();
     private String lastFailure = "";
 
@@ -103,6 +104,12 @@ final class ClientConnection {
     }
 
     private void writeCall(Channel channel, Call<?> call) {
+        long timelineId = transport.getTimelineId();
+        if (timelineId != announcedTimelineId) {
+            flushBatch();
+            announcedTimelineId = timelineId;
+            channel.write(Handshake.createTimelineFrame(timelineId).encodeFrame());
+        }
         call.callId = ++lastCallId;
         if (call.timeoutTask != null) {
             sentCalls.put(call.callId, call);
@@ -275,6 +282,7 @@ final class ClientConnection {
             }
             context.writeAndFlush(handshake.answerChallenge(frame).encodeFrame());
             authenticated = true;
+            announcedTimelineId = TimelineFilter.NO_TIMELINE_ID;
             connecting = false;
             authenticatedChannel = context.channel();
             while (!unsentCalls.isEmpty()) {

@@ -51,7 +51,9 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
         /** From a server that is exiting: it has served no call above this frame's call ID, and never will. */
         GOAWAY,
         /** Whole requests or responses, one after the other. The call ID is their number. */
-        BATCH
+        BATCH,
+        /** From the client: the ID of the timeline on which it sends the following requests. */
+        TIMELINE
     }
 
     /** Consumes one whole frame from {@code input}. */

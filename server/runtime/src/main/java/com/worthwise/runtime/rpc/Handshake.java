@@ -9,7 +9,8 @@ import java.util.Arrays;
 
 /**
  * One side of the exchange that opens a connection: HELLO, CHALLENGE, PROOF. Each side checks the other's protocol version
- * and its HMAC over both nonces, so the secret is never sent and a recorded exchange cannot be replayed.
+ * and its HMAC over both nonces, so the secret is never sent and a recorded exchange cannot be replayed. A TIMELINE frame
+ * follows, and is repeated whenever the client's timeline changes.
  */
 public final class Handshake {
     /** The version of all messages between nodes. A node speaks only this one. */
@@ -33,6 +34,17 @@ public final class Handshake {
     /** Returns the address that the sender of {@code hello} claims to have. */
     public static String getSenderAddress(Frame hello) {
         return new String(hello.payload(), NONCE_BYTES, hello.payload().length - NONCE_BYTES, StandardCharsets.UTF_8);
+    }
+
+    static Frame createTimelineFrame(long timelineId) {
+        return createFrame(
+                Frame.Type.TIMELINE,
+                ByteBuffer.allocate(Long.BYTES).putLong(timelineId).array(),
+                new byte[0]);
+    }
+
+    static long parseTimelineId(Frame frame) {
+        return ByteBuffer.wrap(frame.payload()).getLong();
     }
 
     Frame createHello(String ownAddress) {

@@ -50,6 +50,7 @@ public final class NettyTransport implements Transport {
     private final ClusterSecret secret;
     private final @Nullable SslContext clientTls;
     private final HandlerRegistry handlers = new HandlerRegistry();
+    private final TimelineFilter timelineFilter = new TimelineFilter();
     private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
     private final Map<String, String> loggedFailuresByAddress = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
@@ -96,6 +97,11 @@ public final class NettyTransport implements Transport {
         disconnectListeners.add(listener);
     }
 
+    @Override
+    public void setTimelineId(long timelineId) {
+        timelineFilter.setTimelineId(timelineId);
+    }
+
     /** Counts the traffic of the connections that open after this call. */
     @Override
     public void batchCalls(Runnable calls) {
@@ -127,7 +133,7 @@ public final class NettyTransport implements Transport {
                 meters.createHandler(),
                 createFlushConsolidator(),
                 decoder,
-                new ServerConnection(handlers, createHandshake(), decoder, this::findDedicatedLoop));
+                new ServerConnection(handlers, timelineFilter, createHandshake(), decoder, this::findDedicatedLoop));
         inboundChannels.add(pipeline.channel());
         if (draining) {
             pipeline.close();
@@ -153,6 +159,10 @@ public final class NettyTransport implements Transport {
         if (failure != null && HandlerRegistry.isUnexpectedFailure(failure)) {
             LOGGER.error("the handler of method {} failed", methodId, failure);
         }
+    }
+
+    long getTimelineId() {
+        return timelineFilter.getTimelineId();
     }
 
     String getOwnAddress() {

@@ -8,12 +8,15 @@ import com.google.protobuf.Parser;
  * 300-399 controller, 400-499 stores, 500-599 vector store, 600-699 the steps of a search, 900-999 file copies.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
- * their handlers must respond at once. Search methods share another such thread.
+ * their handlers must respond at once. Search methods share another such thread. Only the methods 340-344 can be
+ * called from another timeline.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
         int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
     private static final int IDS_PER_BLOCK = 100;
     private static final int SEARCH_BLOCK = 6;
+    private static final int FIRST_CROSS_TIMELINE_ID = 340;
+    private static final int LAST_CROSS_TIMELINE_ID = 344;
 
     static int getBlock(int id) {
         return id / IDS_PER_BLOCK;
@@ -25,5 +28,9 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
 
     static boolean isSearchStep(int id) {
         return getBlock(id) == SEARCH_BLOCK;
+    }
+
+    static boolean crossesTimelines(int id) {
+        return id >= FIRST_CROSS_TIMELINE_ID && id <= LAST_CROSS_TIMELINE_ID;
     }
 }

@@ -22,11 +22,13 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
 
     private final HandlerRegistry handlers;
+    private final TimelineFilter timelineFilter;
     private final Handshake handshake;
     private final FrameDecoder decoder;
     private final IntFunction<@Nullable EventLoop> findDedicatedLoop;
     private volatile State state = State.EXPECTING_HELLO;
     private long lastCallId;
+    private volatile long clientTimelineId = TimelineFilter.NO_TIMELINE_ID;
     private @Nullable ResponseBatch currentBatch;
     private long remainingBatchCount;
 
@@ -43,10 +45,12 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     ServerConnection(
             HandlerRegistry handlers,
+            TimelineFilter timelineFilter,
             Handshake handshake,
             FrameDecoder decoder,
             IntFunction<@Nullable EventLoop> findDedicatedLoop) {
         this.handlers = handlers;
+        this.timelineFilter = timelineFilter;
         this.handshake = handshake;
         this.decoder = decoder;
         this.findDedicatedLoop = findDedicatedLoop;
@@ -77,7 +81,13 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
                 decoder.allowFullMessages();
                 state = State.AUTHENTICATED;
             }
-            case AUTHENTICATED -> acceptRequest(context, frame);
+            case AUTHENTICATED -> {
+                if (frame.type() == Frame.Type.TIMELINE) {
+                    clientTimelineId = Handshake.parseTimelineId(frame);
+                } else {
+                    acceptRequest(context, frame);
+                }
+            }
             case CLOSING -> {}
         }
     }
@@ -155,6 +165,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         boolean expectsResponse = frame.type() == Frame.Type.REQUEST;
         CompletableFuture<? extends MessageLite> result;
         try {
+            timelineFilter.checkCaller(clientTimelineId, methodId);
             result = dispatchFrame(handlers.getMethod(methodId), frame);
         } catch (RpcException e) {
             result = CompletableFuture.failedFuture(e);

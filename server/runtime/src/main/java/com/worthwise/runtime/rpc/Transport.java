@@ -32,6 +32,9 @@ public interface Transport {
      */
     void addDisconnectListener(Consumer<String> listener);
 
+    /** Sets the timeline that later requests carry, and that the {@link TimelineFilter} requires of callers. */
+    void setTimelineId(long timelineId);
+
     /**
      * Runs {@code calls}. The small calls that it makes to one node may share a frame, and then their responses do too,
      * if they are ready within a few milliseconds of each other. Each call still succeeds or fails alone.

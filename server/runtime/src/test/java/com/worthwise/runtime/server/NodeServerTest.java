@@ -56,13 +56,14 @@ class NodeServerTest {
     private final NetworkThreads threads = new NetworkThreads(2);
     private final AtomicInteger echoCount = new AtomicInteger();
     private ClusterSecret secret;
+    private NettyTransport transport;
     private NodeServer server;
     private String address;
 
     @BeforeEach
     void startServer(@TempDir Path directory) {
         secret = ClusterSecret.loadOrCreate(directory.resolve("secret"));
-        NettyTransport transport = createTransport("one");
+        transport = createTransport("one");
         transport.registerHandler(ECHO, request -> {
             echoCount.incrementAndGet();
             return CompletableFuture.completedFuture(request);
@@ -83,6 +84,28 @@ class NodeServerTest {
     void stopServer() {
         server.close();
         threads.close();
+    }
+
+    @Test
+    void refusesRequestsFromAnotherTimelineAlsoOnAnOpenConnection() {
+        RpcMethod<BytesValue, BytesValue> crossTimelineEcho = createMethod(340);
+        transport.registerHandler(crossTimelineEcho, CompletableFuture::completedFuture);
+        transport.setTimelineId(1);
+        NettyTransport client = createTransport("one");
+        assertThat(client.call(address, ECHO, MESSAGE, TIMEOUT).join()).isEqualTo(MESSAGE);
+
+        client.setTimelineId(2);
+        assertThat(getFailure(client.call(address, ECHO, MESSAGE, TIMEOUT)))
+                .hasMessageContaining("timeline 0000000000000001");
+        assertThat(getFailure(client.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT))
+                        .getStatus())
+                .isEqualTo(RpcStatus.UNREACHABLE);
+        assertThat(client.call(address, crossTimelineEcho, MESSAGE, TIMEOUT).join())
+                .isEqualTo(MESSAGE);
+
+        transport.setTimelineId(2);
+        assertThat(client.call(address, ECHO, MESSAGE, TIMEOUT).join()).isEqualTo(MESSAGE);
+        assertThat(echoCount).hasValue(2);
     }
 
     @Test

@@ -76,8 +76,7 @@ public final class PullServer {
         }
         // An owner would wait for this replica's applied version, which a log without that recovery never reaches.
         long epoch = replica.getShard().getEpoch();
-        if (replica.hasAbandonedRecovery()
-                || (request.getOwnerEpoch() > 0 && PartitionEpochs.hasLaterRecovery(epoch, request.getOwnerEpoch()))) {
+        if (request.getOwnerEpoch() > 0 && PartitionEpochs.hasLaterRecovery(epoch, request.getOwnerEpoch())) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
                     "the peer has epoch=" + epoch + " from a forced recovery that the log or the caller lacks");

@@ -7,6 +7,7 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -192,7 +194,17 @@ class DamagedRowReplaySimulationTest {
         crashWithDamagedPage();
 
         logNodes.forEach(node -> cluster.findProcess(node).crashAtDiskOperation(operationCount));
+        AtomicBoolean replacementReported = new AtomicBoolean();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof HeartbeatRequest heartbeat
+                    && heartbeat.getPartitionReplicasList().stream()
+                            .anyMatch(status -> status.getPartition().getLostVersionsCount() > 0)) {
+                replacementReported.set(true);
+            }
+            deliver.accept(message.payload());
+        });
         Throwable failure = catchThrowable(this::forceRecovery);
+        boolean interrupted = !replacementReported.get();
         if (logNodes.stream().allMatch(node -> cluster.findProcess(node) != null)) {
             assertThat(failure).isNull();
             return false;
@@ -204,7 +216,7 @@ class DamagedRowReplaySimulationTest {
         }
 
         assertRecoveredOutcomes(earlierVersion);
-        return failure != null;
+        return interrupted;
     }
 
     private void forceRecovery() {

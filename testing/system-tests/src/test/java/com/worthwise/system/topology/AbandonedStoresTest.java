@@ -2,7 +2,7 @@ package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
@@ -61,38 +61,39 @@ class AbandonedStoresTest {
         assertLatestPageSearchable();
     }
 
-    @Test
-    void searchAndStatusNameTheCause() {
-        abandonRecovery(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSearchIsAnsweredFromTheAbandonedRowsWhileTheStoresRebuild(boolean copiesFiles) {
+        abandonRecovery(copiesFiles);
+        long version = split.writePage("w0");
 
-        for (String mode : List.of("vector", "keyword", "hybrid")) {
-            Reply reply = searchPage(mode);
-            assertThat(reply.status()).isEqualTo(503);
-            assertThat(reply.parseTree().toString()).contains("empty data directories");
+        for (int attempt = 0; attempt < 20; attempt++) {
+            Reply reply = split.operator.sendRequest(
+                    "POST",
+                    "/v1/workspaces/w0/search",
+                    Map.of("query", split.textsByWorkspace.get("w0"), "min_version", version));
+            if (reply.status() == 200 && !reply.parseTree().path("partial").asBoolean()) {
+                assertThat(reply.parseTree().at("/hits/0/version").asLong())
+                        .as("%s", reply.parseTree())
+                        .isEqualTo(version);
+            }
+            cluster.waitFor(Duration.ofSeconds(2));
         }
-        assertThat(split.operator.findStatus("").orElseThrow().shards())
-                .filteredOn(shard -> !shard.store().equals("log"))
-                .flatMap(ClusterStatus.Shard::replicas)
-                .map(ClusterStatus.Replica::state)
-                .containsOnly("abandoned_recovery");
+        assertLatestPageSearchable();
     }
 
     @Test
-    void erasureWaitsUntilTheNodesAreEmptied() {
+    void verificationAndErasureFinishWithoutEmptyingANode() {
         abandonRecovery(false);
-        assertThat(split.operator
-                        .sendRequest("DELETE", SplitCluster.getPagePath("w1"), null)
-                        .status())
-                .isEqualTo(200);
+        restartNodes(listStoreNodes(0));
+        split.operator.waitUntilHealthy();
 
-        String operationId = split.operator.startOperation("compactions", Map.of());
-        cluster.waitFor(SplitCluster.TIMEOUT);
-        Reply operation = split.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null);
-        assertThat(operation.parseTree().path("state").asText()).isEqualTo("running");
-
-        emptyStoreNodes(0);
-        emptyStoreNodes(1);
-        split.waitForSuccess(operationId);
+        Operation.Verification verification = split.operator
+                .waitForOperation(split.operator.startOperation("verifications", Map.of()), SplitCluster.TIMEOUT)
+                .result();
+        assertThat(verification.checkedDocumentCount()).isEqualTo(split.textsByWorkspace.size());
+        assertThat(verification.countDifferences()).isZero();
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
     }
 
     /** Afterwards the gateways have restarted, and the log has a page that the stores lack. */

@@ -1,16 +1,25 @@
 package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
-import com.worthwise.runtime.settings.Settings;
-import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.protocol.message.StartTimelineRequest;
+import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.Timeline;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,7 +28,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Log nodes that were declared lost return with a controller of their own. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -31,76 +39,67 @@ class CompetingRecoveriesTest {
     private String thirdName;
 
     @Test
-    void survivorOfTheEarlierRecoveryHaltsAtEachStart() {
-        recoverTwice(0, 0);
-
+    void survivorOfTheEarlierRecoveryStaysOutAtEachStart() {
+        recoverTwice(0, 0, List.of());
         for (int attempt = 0; attempt < 3; attempt++) {
             startAndWait(List.of(firstName));
-            assertThat(cluster.findProcess(firstName)).isNull();
+            assertStaysOut(firstName);
+            cluster.killNode(firstName);
         }
-
         split.assertPagesReadable();
         split.writePages(1);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "-1, -1", "0, 1", "0, -1"})
+    @CsvSource({"1, 1", "1, 0", "-1, -1", "0, 1", "0, -1"})
     void laterRecoveryContinuesAlthoughTheEarlierSurvivorHasAWrongClock(
             int recoveryOffsetHours, int returnOffsetHours) {
-        recoverTwice(recoveryOffsetHours, returnOffsetHours);
-
+        recoverTwice(recoveryOffsetHours, returnOffsetHours, List.of());
         startAndWait(List.of(firstName));
 
-        assertThat(cluster.findProcess(secondName)).isNotNull();
+        assertStaysOut(firstName);
+        split.assertPagesReadable();
+        split.writePages(1);
     }
 
     @Test
-    void earlierSurvivorHaltsAlthoughItsClockIsAhead() {
-        recoverTwice(1, 1);
-
+    void laterRecoveryContinuesAlthoughEveryNodeHasRestartedAndTheEarlierClockWasAhead() {
+        recoverTwice(1, 0, List.of("text", "metadata", "vector", "gateway"));
         startAndWait(List.of(firstName));
 
-        assertThat(cluster.findProcess(firstName)).isNull();
-    }
-
-    @Test
-    void earlierSurvivorHaltsAlthoughItsClockWasAheadDuringItsRecovery() {
-        recoverTwice(1, 0);
-
-        startAndWait(List.of(firstName));
-
-        assertThat(cluster.findProcess(firstName)).isNull();
+        assertStaysOut(firstName);
         split.assertPagesReadable();
     }
 
     @Test
-    @ExpectedToFail("Only wall clocks order two recoveries that no running node has both seen")
-    void laterRecoveryContinuesAlthoughNoNodeKnowsTheEarlierOneAndItsClockWasAhead() {
-        recoverTwice(1, 0, List.of("text", "metadata", "vector", "gateway"));
+    void recoveriesThatKnowNothingOfEachOtherWaitForOneCommand() {
+        startCluster(3);
+        blockFirstNode(listOtherNodes());
+        cluster.destroyNode(thirdName);
+        cluster.waitFor(Duration.ofSeconds(5));
+        declareLost(firstName, List.of(secondName, thirdName));
+        declareLost(secondName, List.of(firstName, thirdName));
+        split.writePages(1);
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(2));
 
-        startAndWait(List.of(firstName));
+        assertGatewaysRefuseRequests();
+        assertStaysOut(firstName);
+        assertThatThrownBy(() -> split.adoptNode(secondName, firstName, false))
+                .hasMessageContaining("--accept-data-loss");
 
-        assertThat(cluster.findProcess(secondName)).isNotNull();
+        split.adoptNode(secondName, firstName, true);
+        split.assertPagesReadable();
+        assertNodesUp(List.of(firstName, secondName));
     }
 
     @Test
-    void gatewaysWaitForAnOperatorIfTheClocksContradictEachOther() {
-        recoverTwice(0, -1);
-
-        startAndWait(List.of(firstName));
-
-        assertGatewaysWaitUntilFirstNodeStops();
-    }
-
-    @Test
-    void secondClusterWithUndeclaredNodesContinuesOnceTheRecoveredOneStops() {
+    void secondClusterWithUndeclaredNodesContinuesAfterOneCommand() {
         declareOneOfThreeLost();
-
-        assertGatewaysWaitUntilFirstNodeStops();
+        assertGatewaysWaitUntilFirstNodeIsDeclaredLost();
     }
 
     @Test
-    @ExpectedToFail("A replica without a leader finds the forced membership and deletes itself")
     void secondClusterKeepsItsWritesAfterItsLogNodesPause() {
         isolateFirstNode(3);
         split.writePages(1);
@@ -116,7 +115,6 @@ class CompetingRecoveriesTest {
 
         cluster.killNode(firstName);
         declareLost(thirdName, List.of(firstName));
-
         split.assertPagesReadable();
     }
 
@@ -129,7 +127,121 @@ class CompetingRecoveriesTest {
         listOtherNodes().forEach(name -> cluster.blockLink(name, firstName));
         cluster.waitFor(Duration.ofSeconds(10));
 
-        assertGatewaysWaitUntilFirstNodeStops();
+        assertGatewaysWaitUntilFirstNodeIsDeclaredLost();
+    }
+
+    @Test
+    void recoveryAtASupersededNodeIsRefusedWhileTheLaterTimelineRuns() {
+        startCluster(3);
+        split.followerNames.forEach(cluster::killNode);
+        declareLost(firstName, split.followerNames);
+        split.writePages(1);
+        startAndWait(List.of(secondName));
+
+        assertThatThrownBy(() -> declareLost(secondName, List.of(thirdName)))
+                .hasMessageContaining("is running on timeline");
+        assertThatThrownBy(() -> cluster.callNode(
+                        secondName, LogMethods.FORCE_RECOVERY, ForceRecoveryRequest.getDefaultInstance()))
+                .hasMessageContaining("is running on timeline");
+        split.assertPagesReadable();
+    }
+
+    @Test
+    void nodesThatMissedARecoveryStayOutUntilTheyAreAdopted() {
+        startCluster(3);
+        String textName = cluster.listNodes("text").getFirst();
+        List<String> missedNames = List.of(textName, secondName, thirdName);
+        missedNames.forEach(cluster::killNode);
+        declareLost(firstName, List.of(secondName));
+        split.writePages(1);
+        startAndWait(missedNames);
+
+        missedNames.forEach(this::assertStaysOut);
+        assertThat(split.operator.findStatus("").orElseThrow().nodes())
+                .filteredOn(node -> node.state().equals("other_timeline"))
+                .map(ClusterStatus.Node::name)
+                .containsExactlyInAnyOrder(textName, thirdName);
+        assertThat(split.listPaths(secondName)).anyMatch(path -> path.startsWith("raft/state/1"));
+
+        missedNames.forEach(name -> split.adoptNode(firstName, name, false));
+        assertNodesUp(missedNames);
+        assertThat(split.listPaths(secondName)).anyMatch(path -> path.contains("quarantine/"));
+        split.assertPagesReadable();
+        cluster.killNode(cluster.listNodes("text").getLast());
+        assertPageBecomesSearchable();
+    }
+
+    @Test
+    void formerVotersOfAReplacedPartitionQuarantineTheirReplicasWhenTheyReturn() {
+        startCluster(5);
+        split.followerNames.forEach(name -> listOtherNodes().stream()
+                .filter(other -> !split.followerNames.contains(other))
+                .forEach(other -> {
+                    cluster.blockLink(name, other);
+                    cluster.blockLink(other, name);
+                }));
+        blockFirstNode(split.followerNames);
+        cluster.waitFor(Duration.ofSeconds(5));
+        Timeline timeline = getTimeline(firstName);
+        PartitionReplacement replacement = cluster.callNode(
+                firstName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+        split.assertPagesReadable();
+        split.writePages(1);
+
+        cluster.healPartitions();
+        assertNodesUp(split.followerNames);
+
+        assertThat(getTimeline(secondName)).isEqualTo(timeline);
+        assertThat(split.getPartition("w0").shardId())
+                .isEqualTo(Long.toString(replacement.getNewPartitionId()))
+                .isNotEqualTo("1");
+        assertThat(split.operator.waitUntilHealthy().nodes())
+                .filteredOn(node -> !node.quarantinedReplicas().isEmpty())
+                .map(ClusterStatus.Node::name)
+                .containsExactlyInAnyOrderElementsOf(split.followerNames);
+        split.assertPagesReadable();
+    }
+
+    @Test
+    void storesThatHaveNoLostWriteFollowTheReplacementWithoutARebuild() {
+        startCluster(3);
+        split.followerNames.forEach(cluster::destroyNode);
+        List<StoreReplicaStatus.State> reportedStates = new ArrayList<>();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof HeartbeatRequest heartbeat) {
+                heartbeat.getStoreReplicasList().forEach(status -> reportedStates.add(status.getState()));
+            }
+            deliver.accept(message.payload());
+        });
+
+        declareLost(firstName, split.followerNames);
+        split.writePage("w0");
+
+        assertPageBecomesSearchable();
+        assertThat(reportedStates)
+                .isNotEmpty()
+                .doesNotContain(StoreReplicaStatus.State.RETIRED, StoreReplicaStatus.State.COPYING);
+    }
+
+    @Test
+    void restoreStartsATimelineOnEveryRunningNode() {
+        startCluster(3);
+        Timeline parent = getTimeline(firstName);
+        Timeline restored = Timelines.createRoot(7);
+
+        Timeline child = cluster.callNode(
+                firstName,
+                TimelineMethods.START_TIMELINE,
+                StartTimelineRequest.newBuilder().setSuperseded(restored).build());
+
+        assertThat(parent.getTimelineId()).isGreaterThan(Timelines.INITIAL.getTimelineId());
+        assertThat(child.getAncestorIdsList()).containsExactly(parent.getTimelineId());
+        assertThat(Timelines.supersedes(child, restored)).isTrue();
+        assertThat(listOtherNodes()).map(this::getTimeline).containsOnly(child);
+        split.assertPagesReadable();
+        split.writePages(1);
     }
 
     @Test
@@ -152,7 +264,7 @@ class CompetingRecoveriesTest {
     }
 
     @Test
-    void oldDiskOfTheSurvivorHaltsNoNodeThatHasJoinedAgain() {
+    void oldDiskOfTheSurvivorStopsNoNodeThatHasJoinedAgain() {
         startCluster(3);
         List<String> lostNames = List.of(secondName, thirdName);
         lostNames.forEach(cluster::killNode);
@@ -161,119 +273,71 @@ class CompetingRecoveriesTest {
         lostNames.forEach(cluster::emptyDisk);
         startAndWait(lostNames);
         split.operator.waitUntilHealthy();
+
         cluster.killNode(firstName);
         cluster.restoreDisk(firstName);
-
         startAndWait(List.of(firstName));
 
-        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) != null, "running");
+        assertThat(lostNames).allMatch(name -> cluster.getNode(name).isReadyForRequests(), "ready");
     }
 
     @Test
-    void haltedNodesKeepTheirWritesAndServeOnlyWithoutTheOtherCluster() {
+    void supersededNodesKeepTheirWritesAndServeOnlyAfterACommand() {
         List<String> lostNames = isolateFirstNode(4);
         declareLost(firstName, lostNames);
         split.writePages(1);
         cluster.healPartitions();
         List.of("text", "metadata", "vector", "gateway").forEach(role -> blockFirstNode(cluster.listNodes(role)));
-
-        cluster.waitFor(Duration.ofSeconds(5));
-        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
-        startAndWait(lostNames);
-        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
+        cluster.waitFor(Duration.ofSeconds(2));
+        lostNames.forEach(this::assertStaysOut);
 
         cluster.killNode(firstName);
-        lostNames.forEach(this::deleteMarker);
-        startAndWait(lostNames);
+        listOtherNodes().forEach(cluster::killNode);
+        startAndWait(listOtherNodes());
+        assertGatewaysRefuseRequests();
+
+        declareLost(secondName, List.of(firstName));
         split.assertPagesReadable();
-    }
-
-    @Test
-    void nodeContinuesIfItsClusterHasWritesOnlyOnUndeclaredNodes() {
-        declareOneOfThreeLost();
-
-        assertThat(cluster.findProcess(secondName)).isNotNull();
     }
 
     @Test
     void secondClusterStopsAlthoughMostOfItsNodesAreUndeclared() {
         declareOneOfThreeLost();
-
         assertThat(split.tryWritePage("w0")).isFalse();
     }
 
     @Test
-    void storesOfAnAbandonedRecoveryDoNotCountAsCurrent() {
-        abandonRecovery();
-
-        assertThat(searchPage().status()).isEqualTo(503);
-        cluster.waitFor(Duration.ofSeconds(30));
-        assertThat(split.operator.findStatus("").orElseThrow().shards())
-                .filteredOn(shard -> !shard.store().equals("log"))
-                .flatMap(ClusterStatus.Shard::replicas)
-                .isNotEmpty()
-                .noneMatch(ClusterStatus.Replica::isServing);
-    }
-
-    @Test
-    void restartedGatewaysDoNotSearchTheStoresOfAnAbandonedRecovery() {
-        abandonRecovery();
-        cluster.listNodes("gateway").forEach(cluster::killNode);
-        cluster.listNodes("gateway").forEach(cluster::startNode);
-        split.writePage("w0");
-
-        assertThat(searchPage().status()).isEqualTo(503);
-    }
-
-    @Test
-    void storesOfAnAbandonedRecoveryServeAfterTheirDisksAreEmptied() {
-        abandonRecovery();
-        List<String> names = listOtherNodes().stream()
-                .filter(name -> !split.followerNames.contains(name))
-                .toList();
-        names.forEach(cluster::killNode);
-        names.forEach(cluster::emptyDisk);
-        startAndWait(names);
-
-        assertPageBecomesSearchable();
-    }
-
-    @Test
-    @ExpectedToFail("Stores and gateways never return to a lower epoch")
     void storesOfAnAbandonedRecoveryRebuildThemselves() {
-        abandonRecovery();
-
-        assertPageBecomesSearchable();
-    }
-
-    @Test
-    void storesThatAreEmptiedInTurnDoNotCopyAnAbandonedRecovery() {
-        abandonRecovery();
-        for (String name : listOtherNodes()) {
-            if (!split.followerNames.contains(name)) {
-                cluster.killNode(name);
-                cluster.emptyDisk(name);
-                startAndWait(List.of(name));
-            }
-        }
-
-        assertPageBecomesSearchable();
-    }
-
-    /** The stores and gateways join the recovered cluster. Then the halted log nodes continue instead of it, and replace a page. */
-    private void abandonRecovery() {
-        List<String> lostNames = isolateFirstNode(3);
-        declareLost(firstName, lostNames);
+        startCluster(3);
+        split.followerNames.forEach(cluster::killNode);
+        declareLost(firstName, split.followerNames);
         split.writePages(1);
-        cluster.healPartitions();
-        cluster.waitFor(Duration.ofSeconds(30));
-        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
         assertThat(searchPage().status()).isEqualTo(200);
+
         cluster.killNode(firstName);
-        lostNames.forEach(this::deleteMarker);
-        startAndWait(lostNames);
+        startAndWait(split.followerNames);
         declareLost(secondName, List.of(firstName));
         split.writePage("w0");
+
+        assertPageBecomesSearchable();
+    }
+
+    private Timeline getTimeline(String name) {
+        return cluster.callNode(name, ControlMethods.LIST_PEER_ADDRESSES, Empty.getDefaultInstance())
+                .getTimelineStatus()
+                .getTimeline();
+    }
+
+    private void assertStaysOut(String name) {
+        assertThat(cluster.getNode(name).describeTimelineConflict()).as(name).contains("--adopt-node");
+        assertThat(cluster.getNode(name).isReadyForRequests()).as(name).isFalse();
+    }
+
+    private void assertNodesUp(List<String> names) {
+        cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(split.operator.waitUntilHealthy().nodes())
+                .map(ClusterStatus.Node::name)
+                .containsAll(names);
     }
 
     private Reply searchPage() {
@@ -288,13 +352,16 @@ class CompetingRecoveriesTest {
                 .isSubstringOf(split.textsByWorkspace.get("w0"));
     }
 
-    private void assertGatewaysWaitUntilFirstNodeStops() {
+    private void assertGatewaysRefuseRequests() {
         Reply reply = split.operator.sendRequest("GET", SplitCluster.getPagePath("w0"), null);
         assertThat(reply.status()).isEqualTo(503);
-        assertThat(reply.parseTree().toString()).contains("two clusters are running");
+        assertThat(reply.parseTree().toString()).contains("--adopt-node");
+    }
 
+    private void assertGatewaysWaitUntilFirstNodeIsDeclaredLost() {
+        assertGatewaysRefuseRequests();
         cluster.killNode(firstName);
-
+        declareLost(thirdName, List.of(firstName));
         split.assertPagesReadable();
         split.writePages(1);
     }
@@ -334,12 +401,10 @@ class CompetingRecoveriesTest {
         }
     }
 
-    /** Each recovery declares the other's survivor lost. The offsets apply to the clock of the first, which stays stopped. */
-    private void recoverTwice(int recoveryOffsetHours, int returnOffsetHours) {
-        recoverTwice(recoveryOffsetHours, returnOffsetHours, List.of());
-    }
-
-    /** The nodes with {@code restartedRoles} restart between the two recoveries. */
+    /**
+     * Each recovery declares the other's survivor lost. The offsets apply to the clock of the first, which stays stopped. The nodes
+     * with {@code restartedRoles} restart between the two recoveries.
+     */
     private void recoverTwice(int recoveryOffsetHours, int returnOffsetHours, List<String> restartedRoles) {
         startCluster(3);
         cluster.killNode(secondName);
@@ -356,15 +421,6 @@ class CompetingRecoveriesTest {
         cluster.startNode(secondName);
         declareLost(secondName, List.of(firstName, thirdName));
         split.writePages(1);
-        // A starting node can reach either controller first. Here it is its own.
-        String firstAddress = SimulatedCluster.getAddress(firstName);
-        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
-            if (!(message.payload() instanceof HeartbeatRequest)
-                    || !message.sender().equals(firstAddress)
-                    || message.receiver().equals(firstAddress)) {
-                deliver.accept(message.payload());
-            }
-        });
     }
 
     private void startCluster(int logNodeCount) {
@@ -373,13 +429,6 @@ class CompetingRecoveriesTest {
         firstName = split.leaderName;
         secondName = split.followerNames.getFirst();
         thirdName = split.followerNames.getLast();
-        cluster.getSimulation().allowHalts(cause -> cause.getMessage().contains("declared lost"));
-    }
-
-    private void deleteMarker(String name) {
-        SimulatedNode node = cluster.getSimulation().startNode(SimulatedCluster.getAddress(name), Settings.DEFAULTS);
-        node.getDisk().deletePath("declared-lost");
-        node.kill();
     }
 
     private void startAndWait(List<String> names) {

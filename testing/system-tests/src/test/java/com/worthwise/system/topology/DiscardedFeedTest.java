@@ -36,6 +36,7 @@ class DiscardedFeedTest {
         lostNames.forEach(cluster::resumeNode);
         cluster.waitFor(Duration.ofSeconds(3));
         otherNames.forEach(cluster::resumeNode);
+        otherNames.forEach(name -> split.adoptNode(survivorName, name, false));
         cluster.waitFor(Duration.ofSeconds(12));
 
         lostNames.forEach(cluster::destroyNode);

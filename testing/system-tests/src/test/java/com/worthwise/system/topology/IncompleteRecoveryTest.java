@@ -9,9 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Recoveries after which a group still does not serve. */
+/** Recoveries that cannot continue every group from a replica. */
 class IncompleteRecoveryTest {
     @Test
     void controllerWithoutAQuorumIsReportedAsPendingForANodeThatIsNotItsVoter() {
@@ -28,10 +27,11 @@ class IncompleteRecoveryTest {
     }
 
     @Test
-    void partitionWithoutAReplicaIsReportedAsAbandoned() {
+    void partitionWithoutAReplicaIsReportedAsEmptied() {
         SplitCluster split = new SplitCluster(5, Map.of());
 
-        assertThat(losePartition(split, "w0").getAbandonedGroupIdsList()).containsExactly(1L);
+        assertThat(SplitCluster.listEmptiedPartitionIds(losePartition(split, "w0")))
+                .containsExactly(1L);
     }
 
     @Test
@@ -40,13 +40,12 @@ class IncompleteRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail("An empty replica does not know its range, so every erasure on its node waits for it")
     void intactWorkspaceIsErasedBesideTheEmptyReplicasOfAnAbandonedPartition() {
         checkErasureOfAnIntactWorkspace(false);
     }
 
     @Test
-    void childWhoseRangeReturnsToItsParentIsNotReportedAsAbandoned() {
+    void childWhoseRangeReturnsToItsParentIsNotReportedAsEmptied() {
         SplitCluster split = new SplitCluster(5, Map.of());
         String survivorName = split.followerNames.getFirst();
         List<String> lostNames = List.of(split.leaderName, split.followerNames.getLast());
@@ -56,7 +55,7 @@ class IncompleteRecoveryTest {
         split.cluster.startNode(survivorName);
         split.cluster.waitFor(Duration.ofSeconds(3));
 
-        lostNames.forEach(name -> assertThat(declareNodeLost(split, name).getAbandonedGroupIdsList())
+        lostNames.forEach(name -> assertThat(SplitCluster.listEmptiedPartitionIds(declareNodeLost(split, name)))
                 .isEmpty());
     }
 
@@ -98,7 +97,7 @@ class IncompleteRecoveryTest {
             split.cluster.waitFor(Duration.ofSeconds(3));
             declareNodeLost(split, name);
         }
-        // A new controller leader has no descriptor of the abandoned partition.
+        // A new controller leader has no descriptor of the lost partition.
         List<String> logNames = split.cluster.listNodes("log");
         split.cluster.waitFor(Duration.ofSeconds(15));
         logNames.forEach(split.cluster::killNode);

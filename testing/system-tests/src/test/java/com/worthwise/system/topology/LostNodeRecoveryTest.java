@@ -183,7 +183,7 @@ class LostNodeRecoveryTest {
     }
 
     @Test
-    void lostNodesWithAControllerOfTheirOwnHaltWhenTheNetworkHeals() {
+    void lostNodesWithAControllerOfTheirOwnStopServingWhenTheNetworkHeals() {
         loaded = new LoadedCluster(1, "all=4", Map.of());
         cluster = loaded.cluster;
         loaded.waitUntilSettled();
@@ -194,13 +194,14 @@ class LostNodeRecoveryTest {
         }
         cluster.waitFor(Duration.ofSeconds(40));
         lostNames.forEach(name -> recoverLostNode("node-1", name, true));
-        cluster.getSimulation().allowHalts(cause -> cause.getMessage().contains("declared lost"));
-
         cluster.healPartitions();
         cluster.waitFor(Duration.ofSeconds(5));
 
-        assertThat(lostNames).allMatch(name -> cluster.findProcess(name) == null, "halted");
-        assertThat(cluster.findProcess("node-1")).isNotNull();
+        assertThat(lostNames)
+                .noneMatch(
+                        name -> cluster.getNode(name).describeTimelineConflict().isEmpty());
+        assertThat(cluster.getNode("node-1").isReadyForRequests()).isTrue();
+        lostNames.forEach(cluster::killNode);
         lostNames.forEach(cluster::emptyDisk);
         lostNames.forEach(cluster::startNode);
         cluster.waitFor(Duration.ofSeconds(10));

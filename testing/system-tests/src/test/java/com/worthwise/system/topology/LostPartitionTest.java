@@ -2,13 +2,14 @@ package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.client.model.Operation;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three members of a partition lose their disks, while the controller survives. */
 class LostPartitionTest {
@@ -33,14 +34,28 @@ class LostPartitionTest {
     }
 
     @Test
-    @ExpectedToFail("No command creates an empty partition in place of a lost one")
     void forcedRecoveryLetsTheRangeAcceptARestore() {
-        split.cluster.callNode(
+        PartitionReplacement replacement = split.cluster.callNode(
                 split.leaderName,
                 LogMethods.FORCE_RECOVERY,
                 ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
 
+        assertThat(replacement.getEmpty()).isTrue();
+        assertThat(split.getPartition("w0").shardId())
+                .isEqualTo(Long.toString(replacement.getNewPartitionId()))
+                .isNotEqualTo("1");
+        assertThat(split.writePage("w0")).isGreaterThan(SplitCluster.WORKSPACE_IDS.size());
         split.writePages(1);
         split.assertPagesReadable();
+        split.operator.waitUntilHealthy();
+        Operation.Verification verification = split.operator
+                .waitForOperation(split.operator.startOperation("verifications", Map.of()), SplitCluster.TIMEOUT)
+                .result();
+        assertThat(verification.checkedDocumentCount()).isEqualTo(SplitCluster.WORKSPACE_IDS.size());
+        assertThat(verification.countDifferences()).isZero();
+        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+        split.waitForSuccess(split.operator.startOperation("drains", Map.of("node", split.leaderName)));
+        assertThat(split.operator.sendRequest("GET", "/v1/workspaces", null).status())
+                .isEqualTo(200);
     }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -11,20 +12,21 @@ import com.worthwise.consensus.message.ReadRowsRequest;
 import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
-import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.ResolveOverlapRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
@@ -42,7 +44,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition loses two members, and a forced recovery continues from the third, which has missed splits. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -97,14 +98,15 @@ class RecoveryAfterMissedSplitTest {
     }
 
     @Test
-    void childThatReturnsAfterTheRecoveryIsDeleted() {
+    void childThatReturnsAfterTheRecoveryIsQuarantined() {
         ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
         String spareName = split.listSpareNames().getFirst();
         split.writePages(1);
         cluster.killNode(spareName);
         recoverFromSurvivor();
-
         cluster.startNode(spareName);
+        cluster.waitFor(Duration.ofSeconds(1));
+        split.adoptNode(survivorName, spareName, false);
 
         split.textsByWorkspace.putAll(oldTextsByWorkspace);
         assertServes(1);
@@ -169,8 +171,6 @@ class RecoveryAfterMissedSplitTest {
     void secondRecoveryOfAnOverlappingParentLeavesTheChildItsRange() {
         recoverParentOverLiveChild();
         List<String> names = cluster.listNodes("log");
-        // An earlier release counts no recovery in its epochs, but this setup counts one. So the child's database must
-        // have it too.
         cluster.stopNodes(names);
         names.forEach(cluster::startNode);
         split.operator.waitUntilHealthy();
@@ -180,6 +180,7 @@ class RecoveryAfterMissedSplitTest {
                 .findFirst()
                 .orElseThrow();
         names.forEach(cluster::killNode);
+        cluster.getSimulation().getNetwork().removeInterceptor();
         names.stream().filter(name -> !name.equals(stoppedName)).forEach(cluster::startNode);
         cluster.waitFor(Duration.ofSeconds(3));
 
@@ -228,8 +229,8 @@ class RecoveryAfterMissedSplitTest {
         cluster.startNode(spareName);
         cluster.waitFor(Duration.ofMillis(500));
 
-        forcePartition(survivorName, child);
-
+        assertThatThrownBy(() -> forcePartition(survivorName, child)).hasMessageContaining("already been replaced");
+        split.adoptNode(survivorName, spareName, false);
         cluster.waitFor(Duration.ofSeconds(10));
         cluster.listNodes("gateway").forEach(cluster::killNode);
         cluster.listNodes("gateway").forEach(cluster::startNode);
@@ -268,41 +269,31 @@ class RecoveryAfterMissedSplitTest {
                 split.recoverWithDataLoss(survivorName, childMemberFirst ? lostNames.getFirst() : lostNames.getLast());
 
         assertThat(response.getLossyGroupIdsList()).contains(1L, Long.parseLong(child.shardId()));
-        assertThat(response.getAbandonedGroupIdsList()).isEmpty();
+        assertThat(SplitCluster.listEmptiedPartitionIds(response)).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("A recovery by e4d6857 left no mark in the epoch, so nothing shows that the child is superseded")
     void parentThatAnEarlierReleaseRecoveredServesTheRangeOfALostChild() {
         startCluster(5);
         cluster.killNode(survivorName);
         split.splitPartition(WORKSPACE_IDS.get(6));
-        // A replica that takes itself for superseded appends the recovery command of that release.
-        ByteString owner = PartitionLocation.newBuilder()
-                .setEpoch(PartitionEpochs.FORCED_RECOVERY_INCREMENT)
-                .build()
-                .toByteString();
-        cluster.getSimulation()
-                .getNetwork()
-                .setInterceptor((message, deliver) -> deliver.accept(
-                        message.payload() instanceof RecoveryStep step
-                                ? step.toBuilder()
-                                        .addRecoveredDescriptions(owner)
-                                        .build()
-                                : message.payload()));
+        forceParentAsAnEarlierRelease();
+        cluster.getSimulation().getNetwork().removeInterceptor();
 
-        recoverFromSurvivor();
+        lostNames.forEach(name -> split.recoverWithDataLoss(survivorName, name));
 
         split.assertPagesReadable();
     }
 
     @Test
-    @ExpectedToFail("Only a forced recovery takes the range of a live child from its parent")
     void compactionErasesTheRowsThatAnOverlappingParentHasOfItsChild() throws InvalidProtocolBufferException {
         recoverParentOverLiveChild();
+        cluster.getSimulation().getNetwork().removeInterceptor();
+        cluster.waitFor(Duration.ofSeconds(5));
+        split.assertPagesReadable();
         String workspaceId = WORKSPACE_IDS.get(6);
         split.operator.sendRequest("DELETE", SplitCluster.getPagePath(workspaceId), null);
-        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+        split.compactWithoutQuarantinedReplicas();
 
         RepairQuery query = RepairQuery.newBuilder()
                 .setKey(Keys.createDocumentKey(Keys.createWorkspaceKey(workspaceId), "page"))
@@ -422,15 +413,10 @@ class RecoveryAfterMissedSplitTest {
      * Store splits then raise the parent's epoch above the child's.
      */
     private void recoverParentOverLiveChild() {
-        startClusterWithChildOnSpareNode();
-        cluster.getSimulation()
-                .getNetwork()
-                .setInterceptor((message, deliver) -> deliver.accept(
-                        message.payload() instanceof RecoveryStep step
-                                ? step.toBuilder().clearStateDescriptions().build()
-                                : message.payload()));
-        recoverFromSurvivor();
-        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> deliver.accept(message.payload()));
+        ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
+        forceParentAsAnEarlierRelease();
+        forcePartition(survivorName, child);
+        lostNames.forEach(name -> split.recoverWithDataLoss(survivorName, name));
         split.operator.waitUntilHealthy();
         split.writePages(1);
         String workspaceId = WORKSPACE_IDS.getFirst();
@@ -446,6 +432,34 @@ class RecoveryAfterMissedSplitTest {
                     split.operator.startOperation("splits", Map.of("store", store, "workspace_id", workspaceId)));
         }
         cluster.waitFor(Duration.ofSeconds(10));
+    }
+
+    /** Until the interceptor is removed, a forced partition keeps its ID and only skips versions, and no overlap is resolved. */
+    private void forceParentAsAnEarlierRelease() {
+        ByteString command =
+                LogCommand.newBuilder().setSkipVersions(true).build().toByteString();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            switch (message.payload()) {
+                case RecoveryStep step
+                when step.getGroupId() != 0 ->
+                    deliver.accept(step.toBuilder().setRecoveryCommand(command).build());
+                case PartitionReplacement replacement ->
+                    deliver.accept(replacement.toBuilder()
+                            .setNewPartitionId(replacement.getPartitionId())
+                            .build());
+                case ResolveOverlapRequest _ -> {}
+                default -> deliver.accept(message.payload());
+            }
+        });
+        lostNames.forEach(cluster::destroyNode);
+        cluster.startNode(survivorName);
+        cluster.waitFor(Duration.ofSeconds(10));
+        for (long groupId : split.operator.findStatus("").isPresent() ? List.of(1L) : List.of(0L, 1L)) {
+            cluster.callNode(
+                    survivorName,
+                    LogMethods.FORCE_RECOVERY,
+                    ForceRecoveryRequest.newBuilder().setPartitionId(groupId).build());
+        }
     }
 
     private void damageWal(String name, String content) {
@@ -550,7 +564,7 @@ class RecoveryAfterMissedSplitTest {
                 .result();
         assertThat(verification.checkedDocumentCount()).isEqualTo(WORKSPACE_IDS.size());
         assertThat(verification.countDifferences()).isZero();
-        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
+        split.compactWithoutQuarantinedReplicas();
     }
 
     private void assertSearchable() {

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.consensus.message.QuarantineRequest;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.system.simulation.SimulatedCluster;
@@ -127,6 +132,29 @@ final class SplitCluster {
                         .build());
     }
 
+    /** A compaction waits for quarantined replicas, so this deletes them first. */
+    void compactWithoutQuarantinedReplicas() {
+        for (ClusterStatus.Node node : operator.waitUntilHealthy().nodes()) {
+            for (String name : node.quarantinedReplicas()) {
+                cluster.callNode(
+                        node.name(),
+                        ConsensusMethods.MANAGE_QUARANTINE,
+                        QuarantineRequest.newBuilder().setDeletedName(name).build());
+            }
+        }
+        waitForSuccess(operator.startOperation("compactions", Map.of()));
+    }
+
+    void adoptNode(String calledName, String adoptedName, boolean dataLossAccepted) {
+        cluster.callNode(
+                calledName,
+                TimelineMethods.ADOPT_NODE,
+                AdoptNodeRequest.newBuilder()
+                        .setNode(adoptedName)
+                        .setAcceptDataLoss(dataLossAccepted)
+                        .build());
+    }
+
     /** Starts a split, and kills a follower that has acknowledged its entry and has not applied it. */
     void killFollowerInSplit(String workspaceId, String followerName) {
         startSplit(workspaceId);
@@ -184,5 +212,12 @@ final class SplitCluster {
 
     static String getPagePath(String workspaceId) {
         return "/v1/workspaces/" + workspaceId + "/documents/page";
+    }
+
+    static List<Long> listEmptiedPartitionIds(RecoverLostNodeResponse response) {
+        return response.getReplacementsList().stream()
+                .filter(PartitionReplacement::getEmpty)
+                .map(PartitionReplacement::getPartitionId)
+                .toList();
     }
 }

@@ -3,31 +3,26 @@ package com.worthwise.cli.cluster;
 import com.google.protobuf.MessageLite;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.PrintingCommand;
-import com.worthwise.launcher.LocalCluster;
-import com.worthwise.node.NodeProcess;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.message.AdoptNodeRequest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
-import com.worthwise.runtime.ClusterSecret;
-import com.worthwise.runtime.RuntimeSettings;
-import com.worthwise.runtime.network.Addresses;
-import com.worthwise.runtime.network.NetworkThreads;
-import com.worthwise.runtime.network.TlsContexts;
-import com.worthwise.runtime.rpc.NettyTransport;
+import com.worthwise.protocol.message.Timeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,18 +34,13 @@ import picocli.CommandLine.Option;
         name = "recover",
         description = "Continue without a machine that is gone for good, from the best log of the remaining replicas.")
 public final class RecoverCommand extends PrintingCommand {
-    private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final long CONTROLLER_GROUP_ID = 0;
     private static final String RISK = """
             Forced recovery makes the reachable replica with the best log the only voter of its group. Acknowledged writes that \
             only unreachable replicas hold are lost, and deleted pages can return. Use it only if the missing members are gone for good.""";
 
-    @Option(
-            names = "--node",
-            required = true,
-            paramLabel = "NODE",
-            description = "HOST:PORT of any running log node, or its name with --data-dir.")
-    private String node = "";
+    @Mixin
+    private NodeCallOptions nodeOptions = new NodeCallOptions();
 
     @Option(
             names = "--lost-node",
@@ -68,28 +58,32 @@ public final class RecoverCommand extends PrintingCommand {
     private boolean controller;
 
     @Option(
+            names = "--adopt-node",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Names or addresses of running nodes to move from another timeline to that of --node.")
+    private List<String> adoptedNodes = new ArrayList<>();
+
+    @Option(
             names = "--accept-data-loss",
             description =
                     "Also recover groups that can lose acknowledged writes. Required with --partition and --controller.")
     private boolean dataLossAccepted;
 
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            description = "Directory of a local cluster, instead of --config.")
-    private @Nullable Path dataDirectory;
-
-    @Mixin
-    private SettingOptions settingOptions = new SettingOptions();
-
     @Override
     public Integer call() throws IOException, InterruptedException {
-        int targetCount = (controller ? 1 : 0) + (partitionId == null ? 0 : 1) + (lostNode == null ? 0 : 1);
+        int targetCount = (controller ? 1 : 0)
+                + (partitionId == null ? 0 : 1)
+                + (lostNode == null ? 0 : 1)
+                + (adoptedNodes.isEmpty() ? 0 : 1);
         if (targetCount != 1 || (partitionId != null && partitionId == CONTROLLER_GROUP_ID)) {
-            throw createUsageError("give one of --lost-node, --partition with an ID other than 0, and --controller");
+            throw createUsageError(
+                    "give one of --lost-node, --adopt-node, --partition with an ID other than 0, and --controller");
         }
         if (lostNode != null) {
             recoverLostNode(lostNode);
+        } else if (!adoptedNodes.isEmpty()) {
+            adoptNodes();
         } else {
             forceGroup(Objects.requireNonNullElse(partitionId, CONTROLLER_GROUP_ID));
         }
@@ -106,6 +100,7 @@ public final class RecoverCommand extends PrintingCommand {
         if (response.getLossyGroupIdsCount() > 0) {
             printWarning("Acknowledged writes may be lost in: " + describeGroups(response.getLossyGroupIdsList()));
         }
+        response.getReplacementsList().forEach(replacement -> printWarning(describeReplacement(replacement)));
         if (response.getRefusedGroupIdsCount() > 0) {
             printWarning(RISK);
             throw new CommandException("too few reachable members have their state in: "
@@ -117,18 +112,18 @@ public final class RecoverCommand extends PrintingCommand {
                     "the recovery has not finished in: " + describeGroups(response.getPendingGroupIdsList())
                             + ". Run the command again, after running it for any other lost node");
         }
-        if (response.getAbandonedGroupIdsCount() > 0) {
-            throw new CommandException(name + " is removed, but no reachable replica has data of: "
-                    + describeGroups(response.getAbandonedGroupIdsList())
-                    + ". Those ranges are unavailable. Start any other node that has a replica and recover again,"
-                    + " run the command for the other lost nodes,"
-                    + " or restore a backup into a new cluster");
-        }
         printResult(
                 Map.of(
-                        "lost_node", name,
-                        "recovered_partition_ids", response.getRecoveredGroupIdsList(),
-                        "lossy_partition_ids", response.getLossyGroupIdsList()),
+                        "lost_node",
+                        name,
+                        "recovered_partition_ids",
+                        response.getRecoveredGroupIdsList(),
+                        "lossy_partition_ids",
+                        response.getLossyGroupIdsList(),
+                        "replacements",
+                        response.getReplacementsList().stream()
+                                .map(RecoverCommand::createReplacementJson)
+                                .toList()),
                 () -> name + " is removed, and "
                         + (response.getRecoveredGroupIdsCount() + response.getLossyGroupIdsCount())
                         + " groups continue without it. When status is healthy, run: worthwise verify");
@@ -139,13 +134,57 @@ public final class RecoverCommand extends PrintingCommand {
         if (!dataLossAccepted) {
             throw new CommandException("nothing was changed; to proceed, add --accept-data-loss");
         }
-        callNode(
+        PartitionReplacement replacement = callNode(
                 LogMethods.FORCE_RECOVERY,
                 ForceRecoveryRequest.newBuilder().setPartitionId(groupId).build());
+        Map<String, Object> result = new TreeMap<>(createReplacementJson(replacement));
+        result.put("node", nodeOptions.node);
         printResult(
-                Map.of("node", node, "partition_id", groupId),
-                () -> "The reachable replica with the best log is now the only voter of "
-                        + describeGroups(List.of(groupId)) + ". When status is healthy, run: worthwise verify");
+                result,
+                () -> (groupId == CONTROLLER_GROUP_ID
+                                ? "The reachable replica with the best log is now the only voter of the controller, on a new timeline."
+                                : describeReplacement(replacement))
+                        + " When status is healthy, run: worthwise verify");
+    }
+
+    private void adoptNodes() throws IOException, InterruptedException {
+        Timeline timeline = Timeline.getDefaultInstance();
+        for (String name : adoptedNodes) {
+            timeline = callNode(
+                    TimelineMethods.ADOPT_NODE,
+                    AdoptNodeRequest.newBuilder()
+                            .setNode(name)
+                            .setAcceptDataLoss(dataLossAccepted)
+                            .build());
+        }
+        String timelineId = Timelines.formatId(timeline);
+        printResult(
+                Map.of("adopted_nodes", adoptedNodes, "timeline", timelineId),
+                () -> "Moved " + String.join(", ", adoptedNodes) + " to timeline " + timelineId
+                        + ". Status lists the log replicas that were quarantined.");
+    }
+
+    private static Map<String, Object> createReplacementJson(PartitionReplacement replacement) {
+        return Map.of(
+                "partition_id",
+                replacement.getPartitionId(),
+                "new_partition_id",
+                replacement.getNewPartitionId(),
+                "empty",
+                replacement.getEmpty());
+    }
+
+    private static String describeReplacement(PartitionReplacement replacement) {
+        String subject = "Partition " + replacement.getPartitionId()
+                + (replacement.hasRange()
+                        ? ", with the keys " + KeyRanges.formatRange(replacement.getRange()) + ","
+                        : "");
+        return replacement.getEmpty()
+                ? subject + " had no replica left, and ALL OF ITS DOCUMENTS ARE LOST. The empty partition "
+                        + replacement.getNewPartitionId()
+                        + " replaces it: restore the workspaces for which `status --workspace` shows that partition."
+                : subject + " continues from the best reachable log as partition " + replacement.getNewPartitionId()
+                        + ".";
     }
 
     private static String describeGroups(List<Long> groupIds) {
@@ -156,29 +195,11 @@ public final class RecoverCommand extends PrintingCommand {
 
     private <Q extends MessageLite, R extends MessageLite> R callNode(RpcMethod<Q, R> method, Q request)
             throws IOException, InterruptedException {
-        Map<String, String> values = new TreeMap<>();
-        String address = node;
-        if (dataDirectory != null) {
-            LocalCluster cluster = LocalCluster.openCluster(dataDirectory);
-            values.putAll(cluster.computeNodeSettings());
-            address = cluster.getListenAddress(node);
-        }
-        values.putAll(settingOptions.loadSettings());
-        Settings settings = new Settings(values);
-        Addresses.parseAddress(address);
-        ClusterSecret secret =
-                NodeProcess.loadSecret(settings).deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
-        try (NetworkThreads threads = new NetworkThreads(1)) {
-            NettyTransport transport =
-                    new NettyTransport("operator", threads, secret, TlsContexts.createNodeClientContext(settings));
-            return transport.call(address, method, request, TIMEOUT).get();
-        } catch (ExecutionException e) {
-            throw new CommandException("recovery at " + address + " failed: "
-                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                    + (dataLossAccepted
-                                    && RpcException.fromFailure(Objects.requireNonNullElse(e.getCause(), e))
-                                                    .getStatus()
-                                            != RpcStatus.REJECTED
+        try {
+            return nodeOptions.callNode(method, request);
+        } catch (RpcException e) {
+            throw new CommandException("recovery at " + nodeOptions.node + " failed: " + e.getMessage()
+                    + (dataLossAccepted && e.getStatus() != RpcStatus.REJECTED
                             ? ". Groups may already have been forced, and have lost acknowledged writes. Repeat the command with the same --node"
                             : ""));
         }

@@ -1,0 +1,48 @@
+package com.worthwise.consensus.replica;
+
+import com.worthwise.protocol.message.PartitionReplacement;
+import com.worthwise.protocol.message.ReplacePartitionRequest;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Names the history that a forced recovery begins, so that the former voters share no group with it: a new timeline for the
+ * controller, and a new ID for a partition. The controller's module implements it. Futures fail with {@code RpcException}.
+ */
+public interface RecoveryAuthority {
+    /** For a host without a controller, whose groups keep their IDs. */
+    RecoveryAuthority NONE = new RecoveryAuthority() {};
+
+    /** Ends a conflict with another timeline in favor of this node's, or fails with REJECTED if that needs another command. */
+    default CompletableFuture<?> resolveTimelineConflict(boolean dataLossAccepted) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** Moves this node, and those that the controller's survivor at {@code survivorAddress} reaches, to a new timeline. */
+    default CompletableFuture<?> startTimeline(String survivorAddress) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** Allocates the ID of the partition that replaces {@code partitionId}. Without a survivor, it also creates that partition. */
+    default CompletableFuture<PartitionReplacement> startReplacement(
+            long partitionId, ReplacePartitionRequest.Source source) {
+        if (source == ReplacePartitionRequest.Source.NOTHING) {
+            return CompletableFuture.failedFuture(new RpcException(
+                    RpcStatus.REJECTED, "no reachable replica has a complete state: group=" + partitionId));
+        }
+        return CompletableFuture.completedFuture(PartitionReplacement.newBuilder()
+                .setPartitionId(partitionId)
+                .setNewPartitionId(partitionId)
+                .build());
+    }
+
+    /**
+     * Completes once other nodes can find the new partition of {@code replacement}.
+     *
+     * @param survivorAddress its only member, or an empty string if the controller creates it
+     */
+    default CompletableFuture<?> publishReplacement(PartitionReplacement replacement, String survivorAddress) {
+        return CompletableFuture.completedFuture(true);
+    }
+}

@@ -1,0 +1,73 @@
+package com.worthwise.control;
+
+import com.worthwise.control.message.NodeRecord;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.TimelineStatus;
+import com.worthwise.routing.NodeTimeline;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The controller leader's view of timelines. A node on another timeline cannot send it heartbeats, so it calls the silent and
+ * the lost nodes. That tells them why they are left out, and tells this controller if it has been superseded.
+ */
+final class TimelineMonitor {
+    private final LeaderContext context;
+    private final NodeRegistry registry;
+    private final NodeTimeline timeline;
+    private final Set<String> calledAddresses = new HashSet<>();
+    private final Set<String> foreignAddresses = new HashSet<>();
+
+    TimelineMonitor(LeaderContext context, NodeRegistry registry, NodeTimeline timeline) {
+        this.context = context;
+        this.registry = registry;
+        this.timeline = timeline;
+    }
+
+    TimelineStatus getStatus() {
+        return timeline.getStatus().toBuilder().setControllerRunning(true).build();
+    }
+
+    /** Returns true if the node at {@code address} has answered the last call from another timeline. */
+    boolean isOnOtherTimeline(String address) {
+        return foreignAddresses.contains(address);
+    }
+
+    void recordHeartbeat(HeartbeatRequest heartbeat) {
+        foreignAddresses.remove(heartbeat.getNode().getAddress());
+        // A controller that has lost all of its disks continues the timeline of the nodes that report to it.
+        timeline.initializeTimeline(heartbeat.getTimelineStatus().getTimeline());
+        if (registry.isLivenessKnown()) {
+            timeline.initializeTimeline(Timelines.createRoot(context.state.getFoundingTimelineId()));
+        }
+        timeline.observeStatus(heartbeat.getTimelineStatus());
+    }
+
+    void callSilentNodes() {
+        for (NodeRecord record : context.state.getNodes()) {
+            String address = record.getNode().getAddress();
+            if ((registry.isDeclaredLost(address) || registry.isSilent(address)) && calledAddresses.add(address)) {
+                context.handleOutcome(
+                        context.callNode(
+                                address, TimelineMethods.EXCHANGE_STATUS, getStatus(), LeaderContext.CALL_TIMEOUT),
+                        status -> recordAnswer(address, status),
+                        _ -> recordAnswer(address, TimelineStatus.getDefaultInstance()));
+            } else if (calledAddresses.contains(address)) {
+                // The network can heal long before the running call times out.
+                context.sendToNode(address, TimelineMethods.EXCHANGE_STATUS, getStatus());
+            }
+        }
+    }
+
+    private void recordAnswer(String address, TimelineStatus status) {
+        calledAddresses.remove(address);
+        timeline.observeStatus(status);
+        if (Timelines.areDifferent(timeline.getTimeline(), status.getTimeline())) {
+            foreignAddresses.add(address);
+        } else {
+            foreignAddresses.remove(address);
+        }
+    }
+}

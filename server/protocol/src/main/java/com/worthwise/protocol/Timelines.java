@@ -1,0 +1,77 @@
+package com.worthwise.protocol;
+
+import com.worthwise.protocol.message.Timeline;
+import com.worthwise.runtime.rpc.TimelineFilter;
+import java.util.Collection;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Creates and compares timelines. Only the IDs that a timeline records order it against another, and no clock does. */
+public final class Timelines {
+    /** The timeline of every cluster that a release without timelines founded. */
+    public static final Timeline INITIAL = createRoot(1);
+
+    /** The timeline of a node that cannot read its own. No cluster has it, so the node stays out until it is adopted. */
+    public static final Timeline UNREADABLE = createRoot(-1);
+
+    private Timelines() {}
+
+    public static Timeline createRoot(long timelineId) {
+        return Timeline.newBuilder().setTimelineId(timelineId).build();
+    }
+
+    /** Returns a child of {@code parent} that also supersedes {@code abandonedTimelines} and all that those supersede. */
+    public static Timeline createChild(
+            Timeline parent, Collection<Timeline> abandonedTimelines, RandomGenerator random) {
+        List<Long> ancestorIds = streamLineage(parent).toList();
+        return Timeline.newBuilder()
+                .setTimelineId(random.nextLong(INITIAL.getTimelineId() + 1, Long.MAX_VALUE))
+                .addAllAncestorIds(ancestorIds)
+                .addAllAbandonedIds(Stream.concat(Stream.of(parent), abandonedTimelines.stream())
+                        .flatMap(Timelines::streamKnownIds)
+                        .filter(id -> !ancestorIds.contains(id))
+                        .distinct()
+                        .toList())
+                .build();
+    }
+
+    /** Returns false for the timeline of a node that has not joined a cluster yet. */
+    public static boolean isDefined(Timeline timeline) {
+        return timeline.getTimelineId() != TimelineFilter.NO_TIMELINE_ID;
+    }
+
+    /** Returns true if nodes on {@code first} and on {@code second} refuse each other's requests. */
+    public static boolean areDifferent(Timeline first, Timeline second) {
+        return isDefined(first) && isDefined(second) && first.getTimelineId() != second.getTimelineId();
+    }
+
+    /** Returns true if an operator has given up {@code other} for {@code timeline}. */
+    public static boolean supersedes(Timeline timeline, Timeline other) {
+        return timeline.getAncestorIdsList().contains(other.getTimelineId())
+                || timeline.getAbandonedIdsList().contains(other.getTimelineId());
+    }
+
+    /** Returns true if {@code other} is another history of the same cluster, and {@code timeline} does not supersede it. */
+    public static boolean conflictsWith(Timeline timeline, Timeline other) {
+        return areDifferent(timeline, other) && !supersedes(timeline, other) && areRelated(timeline, other);
+    }
+
+    /** Returns false for the timelines of clusters that were founded separately. */
+    public static boolean areRelated(Timeline first, Timeline second) {
+        return streamKnownIds(first).anyMatch(streamKnownIds(second).toList()::contains);
+    }
+
+    public static String formatId(Timeline timeline) {
+        return TimelineFilter.formatId(timeline.getTimelineId());
+    }
+
+    private static Stream<Long> streamLineage(Timeline timeline) {
+        return Stream.concat(timeline.getAncestorIdsList().stream(), Stream.of(timeline.getTimelineId()))
+                .filter(id -> id != TimelineFilter.NO_TIMELINE_ID);
+    }
+
+    private static Stream<Long> streamKnownIds(Timeline timeline) {
+        return Stream.concat(streamLineage(timeline), timeline.getAbandonedIdsList().stream());
+    }
+}
