@@ -46,10 +46,10 @@ public final class Timelines {
         return isDefined(first) && isDefined(second) && first.getTimelineId() != second.getTimelineId();
     }
 
-    /** Returns true if an operator has given up {@code other} for {@code timeline}. */
-    public static boolean supersedes(Timeline timeline, Timeline other) {
-        return timeline.getAncestorIdsList().contains(other.getTimelineId())
-                || timeline.getAbandonedIdsList().contains(other.getTimelineId());
+    /** Returns true if an operator has given up {@code earlier} for {@code later}. */
+    public static boolean supersedes(Timeline later, Timeline earlier) {
+        return later.getAncestorIdsList().contains(earlier.getTimelineId())
+                || later.getAbandonedIdsList().contains(earlier.getTimelineId());
     }
 
     /** Returns true if {@code other} is another history of the same cluster, and {@code timeline} does not supersede it. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Log nodes that were declared lost return with a controller of their own. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -223,6 +224,15 @@ class CompetingRecoveriesTest {
         assertThat(reportedStates)
                 .isNotEmpty()
                 .doesNotContain(StoreReplicaStatus.State.RETIRED, StoreReplicaStatus.State.COPYING);
+    }
+
+    @Test
+    @ExpectedToFail("Without an outside witness, nodes that receive no message cannot learn of the recovery")
+    void cutOffSideRefusesWritesAfterARecovery() {
+        List<String> lostNames = isolateFirstNode(3);
+        declareLost(firstName, lostNames);
+
+        assertThat(split.tryWritePage("w0")).isFalse();
     }
 
     @Test
