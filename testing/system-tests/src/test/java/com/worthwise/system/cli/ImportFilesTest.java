@@ -219,6 +219,30 @@ final class ImportFilesTest {
     }
 
     @Test
+    void waitNamesTheImportedPagesWithRejectedChunks() throws IOException {
+        client.putDocument(workspaceId, "other", DocumentWrite.ofText("text"));
+        String workspace = """
+        {"freshness": {"searchable_version": 9007199254740991, "rejected_chunk_count": 3},
+         "rejected_documents": [{"document_id": "a.md", "chunk_count": 1}, {"document_id": "other", "chunk_count": 2}]}
+        """;
+
+        CommandResult result = ScriptedProxy.runCommand(
+                cluster,
+                directory,
+                (request, forwarder) -> request.startsWith("GET ") && !request.contains("/documents/")
+                        ? new ScriptedProxy.Reply(200, "application/json", workspace)
+                        : forwarder.get(),
+                "import",
+                "--wait",
+                "--workspace",
+                workspaceId,
+                Files.writeString(directory.resolve("a.md"), "text").toString());
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).hasLineCount(1).contains("document \"a.md\"", "rejected 1 chunk");
+    }
+
+    @Test
     void filesKeepAttributesAndReportWhatTheyReplace() throws IOException {
         client.putDocument(
                 workspaceId, "wiki/a.md", new DocumentWrite("edited", "Edited", null, Map.of("team", "hr"), null));

@@ -4,9 +4,11 @@ import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RecordListing;
+import com.worthwise.client.model.Workspace;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.time.Duration;
@@ -229,9 +231,15 @@ final class ImportedWorkspaces {
         return result.isPresent();
     }
 
-    long readSearchableVersion(String workspaceId) throws InterruptedException {
+    Workspace readWorkspace(String workspaceId) throws InterruptedException {
         return callWithRetries(() -> client.getWorkspace(workspaceId))
-                .map(workspace -> workspace.freshness().searchableVersion())
+                .orElseThrow(() -> new CommandException("workspace \"" + workspaceId + "\" does not exist"));
+    }
+
+    /** Returns 0 if the document is absent. */
+    long readDocumentVersion(String workspaceId, String documentId) throws InterruptedException {
+        return callWithRetries(() -> client.getDocument(workspaceId, documentId))
+                .map(Document::version)
                 .orElse(0L);
     }
 

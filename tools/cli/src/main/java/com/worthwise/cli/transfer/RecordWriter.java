@@ -1,6 +1,7 @@
 package com.worthwise.cli.transfer;
 
 import com.worthwise.cli.terminal.CommandException;
+import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.transfer.ImportRecord.Origin;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
@@ -8,6 +9,7 @@ import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
+import com.worthwise.client.model.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,7 @@ final class RecordWriter {
     private final ImportOptions options;
     private final PageProbe pageProbe;
     private final RefusedReaders refusedReaders;
+    private final VersionSet importedVersions = new VersionSet();
     private final VersionSet appliedVersions = new VersionSet();
     private final ImportedWorkspaces workspaces;
     private final UnappliedReaders unappliedReaders = new UnappliedReaders();
@@ -95,11 +98,39 @@ final class RecordWriter {
     void waitUntilSearchable() throws InterruptedException {
         for (Map.Entry<String, Long> imported :
                 report.getVersionsByWorkspaceId().entrySet()) {
-            while (workspaces.readSearchableVersion(imported.getKey()) < imported.getValue()) {
+            Workspace workspace = workspaces.readWorkspace(imported.getKey());
+            while (workspace.freshness().searchableVersion() < imported.getValue()) {
                 report.showProgress(", waiting for the embedder");
                 Thread.sleep(Duration.ofMillis(200));
+                workspace = workspaces.readWorkspace(imported.getKey());
+            }
+            reportRejectedChunks(imported.getKey(), workspace);
+        }
+    }
+
+    /** Reports the documents of this import that {@code workspace} lists as rejected, and the rejected chunks that it does not list. */
+    private void reportRejectedChunks(String workspaceId, Workspace workspace) throws InterruptedException {
+        String location = "workspace \"" + workspaceId + "\"";
+        long unlistedCount = workspace.freshness().rejectedChunkCount();
+        List<Workspace.RejectedDocument> documents =
+                Objects.requireNonNullElse(workspace.rejectedDocuments(), List.of());
+        for (Workspace.RejectedDocument document : documents) {
+            unlistedCount -= document.chunkCount();
+            if (importedVersions.containsVersion(
+                    workspaceId, workspaces.readDocumentVersion(workspaceId, document.documentId()))) {
+                report.recordFailure(
+                        "document \"" + document.documentId() + "\" of " + location,
+                        describeRejection(document.chunkCount()));
             }
         }
+        if (unlistedCount > 0) {
+            report.recordFailure(location, describeRejection(unlistedCount) + ", in documents that it does not list");
+        }
+    }
+
+    private static String describeRejection(long chunkCount) {
+        return "the embedder rejected " + TerminalText.formatCount(chunkCount, "chunk")
+                + ", which vector searches cannot find";
     }
 
     private void writeDocuments(List<PendingRecord> records) throws InterruptedException {
@@ -174,6 +205,7 @@ final class RecordWriter {
 
     private void recordSuccess(PendingRecord entry, BatchResult result) {
         report.recordSuccess(entry.record, result.version(), result.unchanged());
+        importedVersions.addVersion(entry.record.workspaceId(), result.version());
         if (!result.unchanged()) {
             appliedVersions.addVersion(entry.record.workspaceId(), result.version());
         }
