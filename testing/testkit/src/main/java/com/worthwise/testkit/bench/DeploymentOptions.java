@@ -33,7 +33,7 @@ final class DeploymentOptions {
             names = "--backup",
             showDefaultValue = Visibility.NEVER,
             negatable = true,
-            description = "A continuous backup. Production: on.")
+            description = "A continuous backup, in a release that has backup.url.")
     private @Nullable Boolean backup;
 
     Deployment createDeployment(Profile profile) {

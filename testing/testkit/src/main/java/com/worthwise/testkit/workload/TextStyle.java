@@ -6,6 +6,6 @@ public enum TextStyle {
     REFERENCE,
     /** Long words, identifiers, numbers, capitals and non-ASCII characters are as frequent as in software documentation. */
     PROSE,
-    /** A paragraph has three words, and then spaces. Pages keep their sizes and chunk counts, but compress to almost nothing. */
+    /** A paragraph has three words, and then spaces. Pages keep their sizes, but compress to almost nothing. */
     NARROW
 }
