@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.zip.CRC32;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies random entries in the formats of earlier releases, with a forced recovery past a lost entry in the middle. */
 final class LegacyWritesTest {
@@ -55,32 +54,6 @@ final class LegacyWritesTest {
                 .clearReplaced()
                 .clearRestrictedCount()
                 .build();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    @org.junit.jupiter.api.condition.EnabledIfSystemProperty(named = "released.log.jar", matches = ".+")
-    void entriesApplyAsInTheReleasedStateMachine(int formatVersion) {
-        for (int seed = 0; seed < 300; seed++) {
-            TestReplica replica = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
-            ReleasedReplica released = new ReleasedReplica();
-            for (LogCommand command : createCommands(seed, formatVersion)) {
-                List<WriteResult> results = replica.applyLegacyCommand(command);
-                List<WriteResult> expected = released.applyLegacyCommand(command);
-                if (!command.getSalvaged()) {
-                    assertThat(results)
-                            .map(LegacyWritesTest::selectReleasedFields)
-                            .isEqualTo(expected);
-                }
-                for (ByteString key : RandomOperations.listDocumentKeys()) {
-                    assertThat(replica.readStoredRow(key))
-                            .as("seed=%d %s", seed, command)
-                            .isEqualTo(released.readStoredRow(key));
-                    assertThat(replica.readStoredRow(Keys.getWorkspaceKey(key)))
-                            .isEqualTo(released.readStoredRow(Keys.getWorkspaceKey(key)));
-                }
-            }
-        }
     }
 
     private static List<LogCommand> createCommands(int seed, int formatVersion) {

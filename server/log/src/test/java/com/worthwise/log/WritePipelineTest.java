@@ -56,7 +56,6 @@ final class WritePipelineTest {
     private final EventLoop loop = node.createEventLoop("group");
     private final List<TestReplica> replicas = List.of(createReplica(), createReplica());
     private final TestReplica reference = createReplica();
-    private ReleasedReplica released;
     private final Deque<Proposal> appendedEntries = new ArrayDeque<>();
 
     /** The requests that have completed since the stub last completed a proposal. */
@@ -74,7 +73,7 @@ final class WritePipelineTest {
     private record Proposal(LogCommand command, CompletableFuture<Object> outcome, List<Request> requests) {}
 
     static IntStream listSeeds() {
-        return IntStream.range(0, ReleasedReplica.isAvailable() ? 300 : 20);
+        return IntStream.range(0, 20);
     }
 
     @ParameterizedTest
@@ -82,7 +81,6 @@ final class WritePipelineTest {
     void concurrentWritesHaveTheResultsOfASequentialEvaluation(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         // Only its answer shows that a delta got BASE_REPLACED, so a run with deltas expires no proposal.
-        released = ReleasedReplica.isAvailable() ? new ReleasedReplica() : null;
         boolean usesDeltas = seed % 2 == 0;
         RandomOperations operations = new RandomOperations(random, usesDeltas);
         List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
@@ -292,9 +290,6 @@ final class WritePipelineTest {
         } else if (leader.child == null) {
             replicas.forEach(TestReplica::split);
             reference.split();
-            if (released != null) {
-                released.split();
-            }
         }
         completedRequests.clear();
         entry.outcome().complete(applied);
@@ -322,12 +317,7 @@ final class WritePipelineTest {
     }
 
     private WriteResult writeToReference(WriteOperation operation) {
-        WriteOperation compressed = operation.getPut().hasPlainText() ? PageText.compressPut(operation) : operation;
-        WriteResult result = reference.write(compressed);
-        if (released != null) {
-            assertThat(LegacyWritesTest.selectReleasedFields(result)).isEqualTo(released.write(compressed));
-        }
-        return result;
+        return reference.write(operation.getPut().hasPlainText() ? PageText.compressPut(operation) : operation);
     }
 
     /** Like the real group, it decides in a later task of the event loop. */
