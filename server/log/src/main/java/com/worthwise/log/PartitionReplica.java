@@ -76,6 +76,7 @@ final class PartitionReplica implements StateMachine {
     private boolean purgeScheduled;
     private boolean recoveredRangeRecorded;
     private int commandBytes;
+    private long backlogVersion;
     private @Nullable VersionMapLoader versionMapLoader;
     private boolean repairUnflushed;
 
@@ -178,6 +179,7 @@ final class PartitionReplica implements StateMachine {
     public Object applyCommand(long index, ByteString bytes) {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes.size();
+        backlogVersion = Math.max(backlogVersion, command.getBacklogVersion());
         Object result =
                 command.hasChange() ? applyChange(index, command) : WriteCommands.applyCommand(state, index, command);
         if (!recoveredRangeRecorded && getPartition().getEpoch() != 0 && group.isApplyingNewEntry()) {
@@ -287,7 +289,9 @@ final class PartitionReplica implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         logClock.startLeading(state.getApplied().position());
-        writer = new LeaderWriter(context.getWriteContext(), group, state, logClock);
+        LeaderWriter newWriter = new LeaderWriter(context.getWriteContext(), group, state, logClock);
+        newWriter.inheritBacklog(tail, backlogVersion);
+        writer = newWriter;
     }
 
     @Override

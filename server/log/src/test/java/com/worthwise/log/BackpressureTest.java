@@ -174,7 +174,6 @@ final class BackpressureTest {
     }
 
     @Test
-    @ExpectedToFail("The summary of a backlog is logged once a second")
     void electionRightAfterThePutsDoesNotResetABound() {
         startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "20");
         assertThat(countAcceptedPages(0, 20)).isEqualTo(20);

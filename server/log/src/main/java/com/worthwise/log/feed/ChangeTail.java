@@ -48,6 +48,11 @@ public final class ChangeTail {
         return next != null && next.getValue().afterVersion() <= version;
     }
 
+    /** Returns the changes of each command in memory that was stamped at {@code minLogTimeMillis} or later. */
+    public List<List<Change>> listChangesSince(long minLogTimeMillis) {
+        return segmentsByThroughVersion.values().stream().filter(segment -> segment.logTimeMillis() >= minLogTimeMillis).map(Segment::changes).toList();
+    }
+
     public void clear() {
         segmentsByThroughVersion.clear();
         sizeBytes = 0;

@@ -88,6 +88,10 @@ final class BacklogTracker {
         return addedCount;
     }
 
+    private static int countAddedChunks(Change change) {
+        return change.getTextVersion() == change.getVersion() ? countAddedChunks(change.getPrevious().getChunkList(), change.getHeader().getChunkList()) : 0;
+    }
+
     /** Follows the shard table of {@code applied}, and keeps what is known of the shards that remain. */
     void updateShards(AppliedState applied) {
         Map<Long, ShardBacklog> previous = shardsById;
@@ -135,16 +139,32 @@ final class BacklogTracker {
                 vectorShardsByStartKey
                         .values()
                         .forEach(shard -> shard.removeWorkspace(change.getVersion(), change.getKey()));
-            } else if (change.getTextVersion() == change.getVersion()) {
-                int addedCount = countAddedChunks(
-                        change.getPrevious().getChunkList(), change.getHeader().getChunkList());
+            } else {
+                int addedCount = countAddedChunks(change);
                 if (addedCount > 0) {
-                    Objects.requireNonNull(vectorShardsByStartKey.floorEntry(change.getKey()))
-                            .getValue()
-                            .addChunks(change.getVersion(), Keys.getWorkspaceKey(change.getKey()), addedCount);
+                    getVectorShard(change.getKey()).addChunks(change.getVersion(), Keys.getWorkspaceKey(change.getKey()), addedCount);
                 }
             }
         }
+    }
+
+    /** Adds the new chunks of an earlier leader's {@code changes}, unless a report or the summary of {@code summaryVersion} counts them. */
+    void adoptChanges(List<Change> changes, long summaryVersion) {
+        if (hasAllReports()) {
+            return;
+        }
+        for (Change change : changes) {
+            ShardBacklog shard = getVectorShard(change.getKey());
+            if (!shard.hasReport()
+                    && KeyRanges.containsKey(shard.getShard().getRange(), change.getKey())
+                    && (!shard.hasSummary() || change.getVersion() > summaryVersion)) {
+                shard.adoptChunks(Keys.getWorkspaceKey(change.getKey()), countAddedChunks(change));
+            }
+        }
+    }
+
+    private ShardBacklog getVectorShard(ByteString key) {
+        return Objects.requireNonNull(vectorShardsByStartKey.floorEntry(key)).getValue();
     }
 
     long getChunkCount() {

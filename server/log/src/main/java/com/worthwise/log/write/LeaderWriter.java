@@ -1,5 +1,6 @@
 package com.worthwise.log.write;
 
+import com.worthwise.log.feed.ChangeTail;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.message.BacklogSummary;
@@ -46,6 +47,9 @@ public final class LeaderWriter {
     private static final int SUMMARY_REPEAT_PERIOD = 10;
     /** A store replica repeats an unchanged report once a second. */
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1300);
+
+    /** A shard counts as silent after 2.5 s, and the next summary follows within a second. */
+    private static final long MAX_UNSUMMARIZED_MILLIS = 3500;
 
     private static final long MIN_TICK_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -94,6 +98,17 @@ public final class LeaderWriter {
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
+    }
+
+    /**
+     * Counts the last puts of the previous leader for each vector shard that does not report in time. Call it before the first write.
+     *
+     * @param summaryVersion the version through which the logged summary counts them already
+     */
+    public void inheritBacklog(ChangeTail tail, long summaryVersion) {
+        List<List<Change>> recentChanges = tail.listChangesSince(state.getApplied().position().getLogTimeMillis() - MAX_UNSUMMARIZED_MILLIS);
+        // This task precedes the one that ends the wait for reports.
+        group.getEventLoop().schedule(REPORT_TIMEOUT.minusMillis(1), () -> recentChanges.forEach(changes -> tracker.adoptChanges(changes, summaryVersion)));
         if (state.getApplied().position().getNearBacklogBound()) {
             collectMissingReports();
         }
@@ -137,7 +152,7 @@ public final class LeaderWriter {
 
     /** Proposes a partition change. The result is the new descriptor, or the {@link RpcException} that rejects it. */
     public CompletableFuture<Object> proposeChange(ChangePartitionRequest request) {
-        if (request.hasSplitPartition()) {
+        if (request.hasSplitPartition() || request.hasInitialize()) {
             pauseEvaluation();
         }
         return proposeCommand(LogCommand.newBuilder().setChange(request), Object.class);

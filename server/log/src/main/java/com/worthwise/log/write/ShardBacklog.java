@@ -39,6 +39,7 @@ final class ShardBacklog {
     /** A report below this version can lack chunks that the inherited summary counts. */
     private long summaryVersion;
 
+    private boolean hasSummary;
     private ShardDescriptor shard;
     private long addedCount;
     private long reportedCount;
@@ -108,8 +109,19 @@ final class ShardBacklog {
     void adoptSummary(BacklogSummary.Shard summary) {
         appliedVersion -= summary.getLagVersionCount();
         summaryVersion = appliedVersion;
+        hasSummary = true;
         reportedCount = summary.getChunkCount();
         putReportedCounts(summary.getWorkspacesList());
+    }
+
+    boolean hasSummary() {
+        return hasSummary;
+    }
+
+    /** Counts chunks that an earlier leader accepted, until the first report replaces them. */
+    void adoptChunks(ByteString workspaceKey, long chunkCount) {
+        reportedCount += chunkCount;
+        reportedCountsByWorkspace.merge(copyKey(workspaceKey), chunkCount, Long::sum);
     }
 
     BacklogSummary.Shard createSummary(long partitionVersion) {
