@@ -1,6 +1,6 @@
 package com.worthwise.log;
 
-import com.worthwise.log.state.TextRepair;
+import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.WriteResult.Outcome;

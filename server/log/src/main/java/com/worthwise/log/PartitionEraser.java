@@ -2,10 +2,10 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.erasure.BaseTextEraser;
+import com.worthwise.log.erasure.ErasureStep;
+import com.worthwise.log.erasure.OrphanEraser;
 import com.worthwise.log.state.AppliedState;
-import com.worthwise.log.state.BaseTextEraser;
-import com.worthwise.log.state.ErasureStep;
-import com.worthwise.log.state.OrphanEraser;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.KeyRanges;

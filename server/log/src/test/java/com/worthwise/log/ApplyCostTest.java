@@ -77,9 +77,13 @@ final class ApplyCostTest {
     @Test
     void evaluationUsesTheRowsThatTheWorkerRead() {
         List<ByteString> keys = createKeys(3);
-        follower.write(keys.stream().map(key -> Operations.createPut(key, "a b")).toList());
+        follower.write(
+                keys.stream().map(key -> Operations.createPut(key, "a b")).toList());
         PreparedWrite write = follower.prepareWrite(List.of(
-                Operations.createPut(keys.get(0), "a b"), Operations.createPatch(keys.get(1), "title"), Operations.createDelete(keys.get(2)), Operations.createPut(Operations.createKey(1, "new"), "c")));
+                Operations.createPut(keys.get(0), "a b"),
+                Operations.createPatch(keys.get(1), "title"),
+                Operations.createDelete(keys.get(2)),
+                Operations.createPut(Operations.createKey(1, "new"), "c")));
         readCount = 0;
 
         follower.applyWrite(write);

@@ -3,9 +3,9 @@ package com.worthwise.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.protocol.message.Attribute;

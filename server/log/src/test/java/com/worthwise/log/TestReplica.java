@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
+import com.worthwise.log.erasure.RowPurger;
 import com.worthwise.log.evaluation.Decision;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.feed.ChangeTail;
@@ -16,7 +17,6 @@ import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.RowPurger;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.PreparedWrite;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.CopyBatch;
-import com.worthwise.log.state.BaseTextEraser;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;

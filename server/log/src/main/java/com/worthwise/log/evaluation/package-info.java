@@ -5,7 +5,4 @@
  * {@code Decision}. A {@code WriteTransaction} supplies them with rows, and collects the decisions of one entry. The leader runs it once
  * for each request. {@code OutcomeSalvage} adapts the outcomes of an intact entry to a state that lacks an earlier, damaged entry.
  */
-@NullMarked
 package com.worthwise.log.evaluation;
-
-import org.jspecify.annotations.NullMarked;

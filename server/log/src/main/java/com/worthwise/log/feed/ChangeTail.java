@@ -50,7 +50,10 @@ public final class ChangeTail {
 
     /** Returns the changes of each command in memory that was stamped at {@code minLogTimeMillis} or later. */
     public List<List<Change>> listChangesSince(long minLogTimeMillis) {
-        return segmentsByThroughVersion.values().stream().filter(segment -> segment.logTimeMillis() >= minLogTimeMillis).map(Segment::changes).toList();
+        return segmentsByThroughVersion.values().stream()
+                .filter(segment -> segment.logTimeMillis() >= minLogTimeMillis)
+                .map(Segment::changes)
+                .toList();
     }
 
     public void clear() {

@@ -3,7 +3,4 @@
  * outcomes, so each replica evaluates them, and must assign the same versions as a replica that applied them before the upgrade.
  * Nothing writes such entries. Delete this package when upgrades from those releases end.
  */
-@NullMarked
 package com.worthwise.log.legacy;
-
-import org.jspecify.annotations.NullMarked;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one batch of a {@link StateCopy}. It omits the text that it cannot read and, from a damaged database, also rows.
- * {@link CopyRepair} then takes those from other members.
+ * {@code CopyRepair} then takes those from other members.
  */
 public final class CopyReader {
     /** With its last row, a larger batch can be a humongous object for G1, and causes marking pauses at the source, which leads partitions. */
@@ -219,7 +219,8 @@ public final class CopyReader {
         return damaged ? LogTables.readIfIntact(read) : read.get();
     }
 
-    static CopyBatch.Document createDocument(ByteString key, DocumentRow row, StoredText text, boolean incomplete) {
+    public static CopyBatch.Document createDocument(
+            ByteString key, DocumentRow row, StoredText text, boolean incomplete) {
         CopyBatch.Document.Builder document =
                 CopyBatch.Document.newBuilder().setKey(key).setRow(row).setIncomplete(incomplete);
         Optional.ofNullable(text.page()).ifPresent(document::setPageText);

@@ -37,11 +37,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class LogTables {
-    static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
+    public static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES);
     public static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
-    static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
-    static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
-    static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);
+    public static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
+    public static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
+    public static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);
 
     public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL);
 
@@ -53,12 +53,12 @@ public final class LogTables {
     /** Present while a state copy is unfinished. The value is its CopyCursor. */
     static final byte[] COPY_KEY = "copy".getBytes(StandardCharsets.US_ASCII);
     /** Present while the change index has entries outside the range. The value is the next version to examine. */
-    static final byte[] SWEEP_KEY = "sweep".getBytes(StandardCharsets.US_ASCII);
+    public static final byte[] SWEEP_KEY = "sweep".getBytes(StandardCharsets.US_ASCII);
 
     /** Followed by a text version that no member could supply. It is local to a replica, and the value is empty. */
     private static final byte[] LOST_TEXT_PREFIX = "lost".getBytes(StandardCharsets.US_ASCII);
 
-    static final byte[] UNBOUNDED = {};
+    public static final byte[] UNBOUNDED = {};
 
     private LogTables() {}
 
@@ -81,7 +81,7 @@ public final class LogTables {
     }
 
     /** Parses a stored value. An absent one gives the default message. */
-    static <M> M parseValue(Parser<M> parser, byte @Nullable [] value) {
+    public static <M> M parseValue(Parser<M> parser, byte @Nullable [] value) {
         return parseMessage(parser, wrapValue(value));
     }
 
@@ -90,7 +90,7 @@ public final class LogTables {
         return value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value);
     }
 
-    static DocumentRow decodeDocument(byte @Nullable [] value) {
+    public static DocumentRow decodeDocument(byte @Nullable [] value) {
         return decodeDocument(wrapValue(value));
     }
 
@@ -110,15 +110,15 @@ public final class LogTables {
     }
 
     /** Decodes a key of the change index, the log time of its value, or the live version of a document row. */
-    static long decodeLong(byte[] bytes) {
+    public static long decodeLong(byte[] bytes) {
         return ByteBuffer.wrap(bytes).getLong();
     }
 
-    static byte[] encodeLong(long value) {
+    public static byte[] encodeLong(long value) {
         return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
     }
 
-    static byte[] encodeLostTextKey(long textVersion) {
+    public static byte[] encodeLostTextKey(long textVersion) {
         return ByteBuffer.allocate(LOST_TEXT_PREFIX.length + Long.BYTES)
                 .put(LOST_TEXT_PREFIX)
                 .putLong(textVersion)
@@ -137,12 +137,12 @@ public final class LogTables {
         }
     }
 
-    static ByteString decodeChangeKey(byte[] changeValue) {
+    public static ByteString decodeChangeKey(byte[] changeValue) {
         return UnsafeByteOperations.unsafeWrap(changeValue, Long.BYTES, changeValue.length - Long.BYTES);
     }
 
     /** Returns true for a workspace key and false for a document key. */
-    static boolean isWorkspaceKey(ByteString key) {
+    public static boolean isWorkspaceKey(ByteString key) {
         return Keys.isWorkspaceBoundary(key);
     }
 
@@ -151,7 +151,8 @@ public final class LogTables {
      *
      * @param newText the parts of a live document's text that differ from the stored ones
      */
-    static void putDocument(WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
+    public static void putDocument(
+            WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
         putEncodedDocument(
                 batch,
                 key,

@@ -36,7 +36,7 @@ public final class PartitionReader {
     /** The end of a scan of the change index: every later version has at least {@code logTimeMillis}. */
     public record ScanEnd(long throughVersion, long logTimeMillis) {}
 
-    PartitionReader(DatabaseReader database) {
+    public PartitionReader(DatabaseReader database) {
         this.database = database;
     }
 
@@ -87,12 +87,12 @@ public final class PartitionReader {
     }
 
     /** Returns the readable parts of the text of {@code row} that were written after {@code version}. */
-    StoredText readIntactText(ByteString documentKey, DocumentRow row, long version) {
+    public StoredText readIntactText(ByteString documentKey, DocumentRow row, long version) {
         return readIntactText(documentKey, Changes.hasPageAfter(row, version), Changes.hasLiteralsAfter(row, version));
     }
 
     /** Returns those of the requested values that are present and readable. */
-    StoredText readIntactText(ByteString documentKey, boolean includePage, boolean includeLiterals) {
+    public StoredText readIntactText(ByteString documentKey, boolean includePage, boolean includeLiterals) {
         byte[] key = documentKey.toByteArray();
         return new StoredText(
                 includePage ? findTextValue(key) : null,
@@ -137,12 +137,12 @@ public final class PartitionReader {
         }
     }
 
-    PartitionDescriptor readPartition() {
+    public PartitionDescriptor readPartition() {
         return LogTables.parseValue(
                 PartitionDescriptor.parser(), database.getValue(LogTables.CONTROL, LogTables.PARTITION_KEY));
     }
 
-    DatabaseReader getDatabase() {
+    public DatabaseReader getDatabase() {
         return database;
     }
 

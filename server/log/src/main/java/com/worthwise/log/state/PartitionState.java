@@ -62,10 +62,10 @@ public final class PartitionState {
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
         void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes);
 
-        /** There is work for the {@link RowPurger}. */
+        /** There is work for the {@code RowPurger}. */
         void onPurgeQueued();
 
-        /** Returns false only if the {@link RowPurger} has found no work since the start and the last {@link #onPurgeQueued}. */
+        /** Returns false only if the {@code RowPurger} has found no work since the start and the last {@link #onPurgeQueued}. */
         boolean isPurging();
 
         /** The {@link VersionMap} was emptied. */
@@ -327,7 +327,7 @@ public final class PartitionState {
     }
 
     /** Records that no member could supply the text of {@code row}. */
-    void markTextLost(DocumentRow row) {
+    public void markTextLost(DocumentRow row) {
         WriteBatch batch = new WriteBatch();
         batch.put(LogTables.CONTROL, LogTables.encodeLostTextKey(row.getTextVersion()), new byte[0]);
         hasLostTexts = true;

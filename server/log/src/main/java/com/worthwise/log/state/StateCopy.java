@@ -20,11 +20,11 @@ import java.util.Map;
  * index and is copied again, so the receiver equals the source as soon as one batch reaches the end. The cursor is a
  * version, which means the same on every replica. {@link CopyReader} is the source's side.
  */
-final class StateCopy {
+public final class StateCopy {
 
     private StateCopy() {}
 
-    static boolean isUnfinished(DatabaseReader database) {
+    public static boolean isUnfinished(DatabaseReader database) {
         return database.getValue(LogTables.CONTROL, LogTables.COPY_KEY) != null;
     }
 

@@ -14,7 +14,7 @@ public record StoredText(
         @Nullable ByteString page, @Nullable ByteString literals) {
     public static final StoredText NONE = new StoredText(null, null);
 
-    static StoredText fromCopy(CopyBatch.Document document) {
+    public static StoredText fromCopy(CopyBatch.Document document) {
         return new StoredText(
                 document.hasPageText() ? document.getPageText() : null,
                 document.hasLiterals() ? document.getLiterals() : null);

@@ -106,7 +106,7 @@ public final class VersionMap {
         return workspaces.findRow(key);
     }
 
-    synchronized void removeVersion(long version) {
+    public synchronized void removeVersion(long version) {
         getBitmap(version).remove((int) version);
     }
 

@@ -89,7 +89,10 @@ final class BacklogTracker {
     }
 
     private static int countAddedChunks(Change change) {
-        return change.getTextVersion() == change.getVersion() ? countAddedChunks(change.getPrevious().getChunkList(), change.getHeader().getChunkList()) : 0;
+        return change.getTextVersion() == change.getVersion()
+                ? countAddedChunks(
+                        change.getPrevious().getChunkList(), change.getHeader().getChunkList())
+                : 0;
     }
 
     /** Follows the shard table of {@code applied}, and keeps what is known of the shards that remain. */
@@ -142,7 +145,8 @@ final class BacklogTracker {
             } else {
                 int addedCount = countAddedChunks(change);
                 if (addedCount > 0) {
-                    getVectorShard(change.getKey()).addChunks(change.getVersion(), Keys.getWorkspaceKey(change.getKey()), addedCount);
+                    getVectorShard(change.getKey())
+                            .addChunks(change.getVersion(), Keys.getWorkspaceKey(change.getKey()), addedCount);
                 }
             }
         }

@@ -1,8 +1,8 @@
 package com.worthwise.log.write;
 
-import com.worthwise.log.feed.ChangeTail;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.WriteOutcomes;
@@ -106,9 +106,13 @@ public final class LeaderWriter {
      * @param summaryVersion the version through which the logged summary counts them already
      */
     public void inheritBacklog(ChangeTail tail, long summaryVersion) {
-        List<List<Change>> recentChanges = tail.listChangesSince(state.getApplied().position().getLogTimeMillis() - MAX_UNSUMMARIZED_MILLIS);
+        List<List<Change>> recentChanges =
+                tail.listChangesSince(state.getApplied().position().getLogTimeMillis() - MAX_UNSUMMARIZED_MILLIS);
         // This task precedes the one that ends the wait for reports.
-        group.getEventLoop().schedule(REPORT_TIMEOUT.minusMillis(1), () -> recentChanges.forEach(changes -> tracker.adoptChanges(changes, summaryVersion)));
+        group.getEventLoop()
+                .schedule(
+                        REPORT_TIMEOUT.minusMillis(1),
+                        () -> recentChanges.forEach(changes -> tracker.adoptChanges(changes, summaryVersion)));
         if (state.getApplied().position().getNearBacklogBound()) {
             collectMissingReports();
         }

@@ -1,4 +1,4 @@
-package com.worthwise.log.state;
+package com.worthwise.log.repair;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RepairSource;
@@ -6,6 +6,10 @@ import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.CopyReader;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.LostSources;
+import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.EventLoop;
 import java.util.List;

@@ -1,9 +1,14 @@
-package com.worthwise.log.state;
+package com.worthwise.log.repair;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RepairSource;
+import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;

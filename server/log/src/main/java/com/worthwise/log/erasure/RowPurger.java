@@ -1,9 +1,12 @@
-package com.worthwise.log.state;
+package com.worthwise.log.erasure;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PurgeRow;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.VersionMap;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;

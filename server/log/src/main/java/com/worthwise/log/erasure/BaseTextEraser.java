@@ -1,8 +1,12 @@
-package com.worthwise.log.state;
+package com.worthwise.log.erasure;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.Database;
@@ -67,7 +71,7 @@ public final class BaseTextEraser {
     }
 
     /** Returns {@code text} without what {@code row} does not use, which the member that supplied it can still have. */
-    static StoredText eraseUnusedText(DocumentRow row, StoredText text) {
+    public static StoredText eraseUnusedText(DocumentRow row, StoredText text) {
         ByteString base = text.page();
         return base == null || !row.hasDelta() ? text : new StoredText(eraseUnusedText(row, base), text.literals());
     }

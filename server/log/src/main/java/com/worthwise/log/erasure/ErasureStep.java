@@ -1,4 +1,4 @@
-package com.worthwise.log.state;
+package com.worthwise.log.erasure;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package com.worthwise.log.state;
+package com.worthwise.log.repair;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RepairSource;
@@ -7,6 +7,11 @@ import com.worthwise.log.message.LogCommandChange;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.state.Changes;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.state.StateCopy;
+import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;
