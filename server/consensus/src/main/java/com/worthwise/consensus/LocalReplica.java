@@ -1,5 +1,9 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.message.FenceResponse;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.WaitingReplica;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.DiskStatus;
@@ -85,6 +89,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private volatile List<StateMachine.Split> damagedSplits = List.of();
     private volatile boolean trusted;
     private volatile boolean closed;
+private volatile String stallReason = "";
     private volatile long sizeBytes;
 
     LocalReplica(HostContext host, ReplicaSet<S> owner, long groupId, ReplicaRecord record, ReplicaLog log) {
@@ -208,7 +213,22 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         return callOnLoop(response -> getLifecycle().answerReportRequest(request, response));
     }
 
-    CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
+    CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
+return callOnLoop(response -> response.complete(getLifecycle().answerFenceRequest(request)));
+}
+
+/** The reason of the result is empty unless the replica waits for other nodes or an operator. */
+CompletableFuture<WaitingReplica> describeRestartWait() {
+return callOnLoop(result -> result.complete(WaitingReplica.newBuilder().setGroupId(context.groupId())
+.setAddress(context.self().getAddress()).setReason(getLifecycle().describeRestartWait()).build()));
+}
+
+/** Returns why the replica cannot continue without silent voters, or an empty string. */
+String getStallReason() {
+return stallReason;
+}
+
+CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
         return callOnLoop(response -> CopySource.readLog(context, request, response));
     }
 
@@ -585,6 +605,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         // First, so that appended proposals end as unknown, and only those that never ran as unavailable.
         if (lifecycle != null) {
             lifecycle.stopAllPhases(reason);
+// A replica that is opened again learns of its fence from the reports of the restart rule.
+if (lifecycle.fenceOwner.hasFence()) {
+trusted = false;
+}
         }
         List<CompletableFuture<?>> calls;
         synchronized (pendingCalls) {
@@ -619,6 +643,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
         @Override
         public void handleStatus(ReplicaStatus newStatus) {
             status = newStatus;
+stallReason = getLifecycle().awaitsSilentVoters() ? getLifecycle().describeRestartWait() : "";
         }
 
         @Override

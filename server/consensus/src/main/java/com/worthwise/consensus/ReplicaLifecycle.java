@@ -1,5 +1,10 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.restart.FenceOwner;
+import com.worthwise.consensus.message.FenceResponse;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.restart.FenceWitness;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
@@ -74,7 +79,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     /** A learner that copies was known to the leader, so its repair has been cancelled. */
     private static final long COPYING_LEARNER_GRACE_MILLIS = 3000;
 
-    private final ReplicaContext context;
+    final FenceOwner fenceOwner;
+private final FenceWitness fenceWitness;
+private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaRecord record;
     private final ReplicaState state;
@@ -125,8 +132,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.leadership = leadership;
         this.checkpointer = new Checkpointer(context, state);
         this.observer = observer;
+this.fenceOwner = new FenceOwner(context, lostAddresses);
+this.fenceWitness = new FenceWitness(context);
         this.startMillis = context.getNowMillis();
-        this.startedWithLostLog = content.isEmpty() || !context.host().wal.wasIntactAtStart();
+        this.startedWithLostLog = content.isEmpty() || !context.host().wal.wasIntactAtStart() || context.host().seal.provesOutdated(context.log().getLogId());
         this.nextStandingCheckMillis = startMillis + STANDING_CHECK_INTERVAL_MILLIS;
         this.nextWarningMillis = startMillis + WAIT_WARNING_INTERVAL_MILLIS;
         this.nextHandoverMillis = startMillis;
@@ -169,7 +178,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (restartRule != null) {
             restartRule.addHints(List.of(envelope.getSender().getAddress()));
         }
-        boolean idleLearner = trusted && catchUp == null && content.isEmpty();
+        if (fenceOwner.excludesAddress(envelope.getSender().getAddress())) {
+fenceOwner.recordContact(envelope.getSender().getAddress());
+return;
+}
+boolean idleLearner = trusted && catchUp == null && content.isEmpty();
         if (envelope.getRecipientId() != context.self().getReplicaId()
                 || (engine == null && !idleLearner)
                 || ForcedRecovery.isFromFormerMember(envelope, content)
@@ -200,7 +213,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     /** Completes {@code response} once what it reports is durable. */
     void answerReportRequest(ReportRequest request, CompletableFuture<ReplicaReport> response) {
-        if (request.getStartingReplicaId() != 0) {
+        fenceOwner.recordContact(request.getSenderAddress());
+if (request.getStartingReplicaId() != 0) {
             links.ignoreEarlierIncarnations(request.getStartingReplicaId(), request.getIncarnation());
             if (engine != null) {
                 engine.discardResponsesOf(request.getStartingReplicaId());
@@ -209,12 +223,27 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         ReplicaReport report = createReport()
                 .setIncarnation(request.getIncarnation())
                 .setRecordedMembership(context.getRecordedMembership())
-                .setTrusted(trusted)
+                .setTrusted(trusted).setWitnessedFence(fenceWitness.reportFence(request.getStartingReplicaId()))
                 .build();
         context.log().runWhenDurable(() -> response.complete(report));
     }
 
-    void runMaintenance() {
+    FenceResponse answerFenceRequest(FenceRequest request) {
+fenceOwner.recordContact(request.getSender().getAddress());
+return fenceWitness.handleRequest(request, trusted);
+}
+
+/** Returns why the replica waits for other nodes or an operator, or an empty string if it runs or copies. */
+String describeRestartWait() {
+return restartRule != null || !lostEntryReason.isEmpty() ? describeWait() : fenceOwner.describeWait();
+}
+
+boolean awaitsSilentVoters() {
+return restartRule != null ? restartRule.awaitsSilentVoters() : !fenceOwner.describeWait().isEmpty();
+}
+
+void runMaintenance() {
+fenceOwner.exchangeFences();
         contacts.recordLoopProgress();
         long nowMillis = context.getNowMillis();
         if (engine != null) {
@@ -262,6 +291,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     /** Hands over leadership and takes a checkpoint, then runs {@code continuation}. */
     void stopGracefully(Runnable continuation) {
+fenceOwner.prepareStop().thenRun(() -> context.loop().execute(() -> handOverAndStop(continuation)));
+}
+
+private void handOverAndStop(Runnable continuation) {
         stopping = true;
         CompletableFuture<Object> handover = CompletableFuture.completedFuture(true);
         if (engine != null) {
@@ -297,11 +330,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .setGroupId(context.groupId())
                 .setReplica(context.self())
                 .setReport(createReport())
-                .setWaiting(restartRule != null)
+                .setWaiting(restartRule != null || !fenceOwner.describeWait().isEmpty())
                 .setComplete(hasCompleteState())
                 .setStateDescription(hasCompleteState() ? state.machine.describeState() : ByteString.EMPTY)
-                .setLogLost((startedWithLostLog && !trusted)
-                        || context.log().getLostPosition().getIndex() > 0)
+                .setLogLost(isLogLost())
                 .setSalvagedEntryCount(context.log().listSalvagedEntries().size())
                 .setAppliedIndex(hasCompleteState() ? state.machine.getAppliedIndex() : 0)
                 .build();
@@ -404,6 +436,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     @Override
     @SuppressWarnings("ReferenceEquality") // A new role is published only when it differs.
     public void handleTaskFinished() {
+fenceWitness.discardMinorityFences();
         if (engine != null) {
             leadership.checkRole(engine);
             leadership.advanceTransfer(engine);
@@ -449,7 +482,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (deleteIfNotMember(reports)) {
             return;
         }
-        String bestAddress = reports.findBestAddress();
+        fenceOwner.inheritFences(reports);
+String bestAddress = reports.findBestAddress();
         LostEntryCheck lostEntries = new LostEntryCheck(reports, context.self().getAddress());
         if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {
             // With the copied log, this replica would otherwise count as one that never had those entries.
@@ -515,6 +549,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         context.log().releaseSalvage();
         limitRecoveredIndex();
         observer.handleTrusted();
+fenceOwner.start();
     }
 
     /** The log of a new learner can be older than its process, until it has the entry that added the learner. */
@@ -635,8 +670,12 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                         Memberships.selectNewer(content.getCommittedMembership(), record.getMembershipAtDeletion()))
                 .addAllLaterMemberships(content.listUncommittedMemberships())
                 .addAllCommittedFences(content.listFencesAt(content.getCommitIndex()))
-                .setLeader(leadership.isActive());
+                .setLogLost(isLogLost()).setLeader(leadership.isActive());
     }
+
+private boolean isLogLost() {
+return (startedWithLostLog && !trusted) || context.log().getLostPosition().getIndex() > 0;
+}
 
     private RpcException rejectRecovery(String reason) {
         return new RpcException(

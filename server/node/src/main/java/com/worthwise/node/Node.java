@@ -1,5 +1,7 @@
 package com.worthwise.node;
 
+import com.worthwise.routing.LogStallMonitor;
+
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.SeedHistory;
@@ -36,6 +38,7 @@ public final class Node {
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
     private final NodeEraser eraser;
+private final LogStallMonitor stallMonitor;
     private volatile long startMillis;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -56,6 +59,7 @@ public final class Node {
                 seedAddresses);
 
         directory = new DirectoryCache(context);
+stallMonitor = new LogStallMonitor(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
@@ -102,6 +106,9 @@ public final class Node {
         directory.start();
         services.forEach(RoleService::start);
         eraser.start();
+if (gateway != null) {
+stallMonitor.start();
+}
         context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
         startMillis = getNowMillis();
@@ -125,7 +132,7 @@ public final class Node {
                 && !stopping
                 && describeTimelineConflict().isEmpty()
                 && (gateway == null || gateway.isReady())
-                && !context.router().getReachability().isCutOff();
+                && getStallReason().isEmpty() && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
     }
 
@@ -134,7 +141,12 @@ public final class Node {
         return context.timeline().describeConflict();
     }
 
-    /** Returns true if every local replica serves, so that another node may be restarted. */
+    /** Returns why no log partition can serve this node's gateway until voters return or an operator acts, or an empty string. */
+public String getStallReason() {
+return stallMonitor.getStallReason();
+}
+
+/** Returns true if every local replica serves, so that another node may be restarted. */
     public boolean areReplicasReady() {
         return started && !stopping && services.stream().allMatch(RoleService::isReady);
     }

@@ -1,5 +1,7 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.LogHealth;
+
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -41,7 +43,10 @@ public final class LogMethods {
     /** Any log node, on the thread of keepalives. It tells a node that is short of CPU from a paused one. */
     public static final RpcMethod<Empty, Empty> PING = new RpcMethod<>(2, "ping", Empty.parser(), Empty.parser());
 
-    /** Leader. The response follows fsync on a majority. */
+    /** Any log node. */
+public static final RpcMethod<Empty, LogHealth> GET_LOG_HEALTH = new RpcMethod<>(270, "get_log_health", Empty.parser(), LogHealth.parser());
+
+/** Leader. The response follows fsync on a majority. */
     public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
             new RpcMethod<>(200, "write", WriteRequest.parser(), WriteResponse.parser());
 

@@ -49,7 +49,11 @@ public final class LogReachability implements ControllerLink.Participant {
                                 2 * members.stream().filter(this::isSilent).count() > members.size());
     }
 
-    boolean isSilent(String address) {
+    List<String> listMemberAddresses() {
+return memberSource.get().stream().flatMap(List::stream).distinct().sorted().toList();
+}
+
+boolean isSilent(String address) {
         return silentAddresses.contains(address);
     }
 

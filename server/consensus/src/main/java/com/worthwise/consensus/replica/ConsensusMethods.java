@@ -1,5 +1,9 @@
 package com.worthwise.consensus.replica;
 
+import com.worthwise.consensus.message.TrustDisksResponse;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.FenceResponse;
+
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.FetchLogRequest;
@@ -53,5 +57,13 @@ public final class ConsensusMethods {
     public static final RpcMethod<QuarantineRequest, QuarantineResponse> MANAGE_QUARANTINE =
             new RpcMethod<>(130, "raft_manage_quarantine", QuarantineRequest.parser(), QuarantineResponse.parser());
 
-    private ConsensusMethods() {}
+    public static final RpcMethod<FenceRequest, FenceResponse> EXCHANGE_FENCE =
+new RpcMethod<>(131, "raft_exchange_fence", FenceRequest.parser(), FenceResponse.parser());
+/** An operator's request, which the recipient turns into {@link #TRUST_LOCAL_DISK} for every log node. */
+public static final RpcMethod<Empty, TrustDisksResponse> TRUST_DISKS =
+new RpcMethod<>(132, "raft_trust_disks", Empty.parser(), TrustDisksResponse.parser());
+public static final RpcMethod<Empty, TrustDisksResponse> TRUST_LOCAL_DISK =
+new RpcMethod<>(133, "raft_trust_local_disk", Empty.parser(), TrustDisksResponse.parser());
+
+private ConsensusMethods() {}
 }

@@ -1,5 +1,7 @@
 package com.worthwise.consensus.replica;
 
+import java.util.function.Predicate;
+
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
@@ -58,7 +60,12 @@ public final class Memberships {
                 || record.getLearnersList().contains(member);
     }
 
-    public static boolean isSoleVoter(MembershipRecord record, Member member) {
+    /** Returns true if {@code addressFilter} accepts a majority of the voters of {@code record}. */
+public static boolean isMajority(MembershipRecord record, Predicate<String> addressFilter) {
+return 2 * listAddresses(record.getVotersList()).stream().filter(addressFilter).count() > record.getVotersCount();
+}
+
+public static boolean isSoleVoter(MembershipRecord record, Member member) {
         return record.getVotersCount() == 1 && record.getVoters(0).equals(member);
     }
 

@@ -1,5 +1,8 @@
 package com.worthwise.consensus.restart;
 
+import com.worthwise.consensus.message.WitnessedFence;
+import java.util.function.Predicate;
+
 import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
@@ -120,7 +123,19 @@ public final class MemberReports {
                 .orElse(Fences.NOT_FENCED);
     }
 
-    public Standing getStanding() {
+    /** Returns the reported fences of this replica's earlier incarnations that no witness is known to have discarded. */
+List<WitnessedFence> listUnrevokedFences() {
+return reportsByAddress.values().stream().map(ReplicaReport::getWitnessedFence).filter(WitnessedFence::hasOwner).distinct()
+.filter(fence -> fence.getWitnessAddressesList().stream().filter(this::hasReport)
+.allMatch(address -> getReport(address).getWitnessedFence().equals(fence))).toList();
+}
+
+/** Returns true if in each current membership, a majority of the voters has sent a report that {@code filter} accepts. */
+boolean hasMajority(Predicate<ReplicaReport> filter) {
+return listCurrentMemberships().stream().allMatch(membership -> Memberships.isMajority(membership, address -> hasReport(address) && filter.test(getReport(address))));
+}
+
+public Standing getStanding() {
         if (listCurrentMemberships().stream().anyMatch(membership -> Memberships.isMember(membership, self))) {
             return Standing.MEMBER;
         }

@@ -1,5 +1,8 @@
 package com.worthwise.consensus.restart;
 
+import com.worthwise.consensus.message.WitnessedFence;
+import com.worthwise.consensus.message.ReplicaReport;
+
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.Memberships;
@@ -16,9 +19,9 @@ import org.slf4j.LoggerFactory;
  * The first steps of an untrusted start: it asks until every other voter has reported, and then adopts the highest term
  * as already voted. The replica then copies the best log. Confined to the replica's event loop.
  *
- * <p>One silent voter is skipped if no quorum that this replica may have forgotten can consist of these two alone: the
- * group is large enough, a seal or a recent split proves that this replica has forgotten nothing, or a committed fence
- * excludes the voter.
+ * <p>Silent voters are skipped if no quorum that this replica may have forgotten can consist of it and them alone: the group is large
+ * enough, a seal or a recent split proves that this replica has forgotten nothing, or fences exclude those voters. Otherwise only
+ * {@link com.worthwise.consensus.replica.DiskTrust} or a declaration that they are lost ends the wait.
  */
 public final class RestartRule {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestartRule.class);
@@ -31,9 +34,12 @@ public final class RestartRule {
     private static final long DISCOVERY_DELAY_MILLIS = 1000;
 
     /** With this many voters, every quorum has one that is neither the starting nor the skipped replica. */
-    private static final int MIN_VOTER_COUNT_TO_SKIP = 5;
+    static final int MIN_VOTER_COUNT_TO_SKIP = 5;
 
-    private final ReplicaContext context;
+    private static final String TRUST_REMEDY = ", since this disk may be an old copy: start those nodes, or if no data directory was"
++ " restored from a copy, run `worthwise recover --trust-disks`";
+
+private final ReplicaContext context;
     private final List<Member> initialMembers;
     private final Set<String> lostAddresses;
     private final MemberReports reports;
@@ -79,10 +85,16 @@ public final class RestartRule {
         survey.askNewAddresses();
     }
 
-    public String describeWait() {
+    /** Returns true if voters have been silent for so long that the replica would have skipped them if it could. */
+public boolean awaitsSilentVoters() {
+return context.getNowMillis() - startMillis >= 2 * SKIP_DELAY_MILLIS && !reports.listMissingAddresses().isEmpty();
+}
+
+public String describeWait() {
         List<String> missingAddresses = reports.listMissingAddresses();
         if (!missingAddresses.isEmpty()) {
-            return "waiting for the log position of " + String.join(", ", missingAddresses);
+            return "waiting for the log position of " + String.join(", ", missingAddresses)
++ (reports.hasMajority(RestartRule::isIntact) && context.getNowMillis() - startMillis >= SKIP_DELAY_MILLIS ? TRUST_REMEDY : "");
         }
         if (awaitsRegistration()) {
             return "waiting for the controller to register this node";
@@ -168,17 +180,35 @@ public final class RestartRule {
         if (lostAddresses.containsAll(addresses)) {
             return true;
         }
-        if (addresses.size() > 1 || context.getNowMillis() - startMillis < SKIP_DELAY_MILLIS) {
-            return false;
-        }
-        String address = addresses.getFirst();
-        HostContext host = context.host();
-        return reports.getMinVoterCount(address) >= MIN_VOTER_COUNT_TO_SKIP
-                || host.seal.provesCurrent(context.log().getLogId())
-                || host.newChildren.isFirstReplica(
-                        context.groupId(), context.log().getLogId())
-                || reports.getCommittedFenceEpoch(address) >= host.epochs.getPeerEpochBound(address);
-    }
+if (context.getNowMillis() - startMillis < SKIP_DELAY_MILLIS) {
+return false;
+}
+HostContext host = context.host();
+if (host.diskTrust.isGranted(startMillis) && reports.hasMajority(RestartRule::isIntact)) {
+return true;
+}
+if (addresses.size() > 1 && !reports.hasMajority(_ -> true)) {
+return false;
+}
+long logId = context.log().getLogId();
+return (addresses.size() == 1 && reports.getMinVoterCount(addresses.getFirst()) >= MIN_VOTER_COUNT_TO_SKIP)
+|| host.seal.provesCurrent(logId)
+|| host.newChildren.isFirstReplica(context.groupId(), logId)
+|| addresses.stream().allMatch(this::isFenced)
+|| reports.listUnrevokedFences().stream().anyMatch(this::isReportedByAllWitnesses);
+}
+
+private boolean isFenced(String address) {
+return reports.getCommittedFenceEpoch(address) >= context.host().epochs.getPeerEpochBound(address);
+}
+
+private boolean isReportedByAllWitnesses(WitnessedFence fence) {
+return fence.getWitnessAddressesList().stream().allMatch(reports::hasReport);
+}
+
+private static boolean isIntact(ReplicaReport report) {
+return report.getLast().getIndex() > 0 && !report.getLogLost();
+}
 
     private void finishRule() {
         cancelRule();

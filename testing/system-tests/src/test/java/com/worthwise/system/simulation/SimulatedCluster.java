@@ -65,10 +65,17 @@ public final class SimulatedCluster implements TestCluster {
     private final Settings settings;
     private final SimulatedNode clientNode;
     private final ClusterOperator operator;
-    private boolean historiesKept;
+    private final int zoneCount;
+private boolean historiesKept;
 
     /** Starts the nodes of {@code topology}, such as {@code all=3}, and runs until the cluster is healthy. */
     public SimulatedCluster(long seed, String topology, Map<String, String> overrides) {
+this(seed, topology, overrides, 0);
+}
+
+/** The same with the nodes in {@code zoneCount} failure domains in turn. With 0, each node is its own domain. */
+public SimulatedCluster(long seed, String topology, Map<String, String> overrides, int zoneCount) {
+this.zoneCount = zoneCount;
         simulation = new Simulation(seed);
         for (String part : topology.split(",", -1)) {
             String[] roleAndCount = part.split("=", -1);
@@ -111,7 +118,11 @@ public final class SimulatedCluster implements TestCluster {
         return name + ":1";
     }
 
-    public Simulation getSimulation() {
+    public String getFailureDomain(String name) {
+return zoneCount == 0 ? name : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zoneCount;
+}
+
+public Simulation getSimulation() {
         return simulation;
     }
 
@@ -221,7 +232,7 @@ public final class SimulatedCluster implements TestCluster {
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(name)
                 .addAllRoles(rolesByName.get(name))
-                .setFailureDomain(name)
+                .setFailureDomain(getFailureDomain(name))
                 .setCoreCount(8)
                 .build();
         Node node = new Node(
