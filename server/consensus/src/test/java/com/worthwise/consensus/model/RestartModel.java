@@ -304,6 +304,7 @@ replaceLog(leader, log);
 leader.matchIndexes[leader.id] = log.index();
 broadcastMessage(leader, createRaftHandler(leader, follower -> {
 if (hasReplica(log.voterMask(), follower.id)) {
+follower.role = Role.FOLLOWER;
 if (!follower.log.hasPrefix(log)) {
 replaceLog(follower, log);
 }

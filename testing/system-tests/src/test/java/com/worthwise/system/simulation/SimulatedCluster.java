@@ -1,5 +1,8 @@
 package com.worthwise.system.simulation;
 
+import com.worthwise.consensus.message.QuarantineRequest;
+import com.worthwise.consensus.replica.ConsensusMethods;
+
 import com.google.protobuf.MessageLite;
 import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
@@ -118,7 +121,13 @@ this.zoneCount = zoneCount;
         return name + ":1";
     }
 
-    public String getFailureDomain(String name) {
+    /** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
+public void deleteQuarantinedReplicas(String name) {
+callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance()).getReplicasList()
+.forEach(replica -> callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.newBuilder().setDeletedName(replica.getName()).build()));
+}
+
+public String getFailureDomain(String name) {
 return zoneCount == 0 ? name : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zoneCount;
 }
 

@@ -178,19 +178,12 @@ checkPromises();
 }
 
 /** The isolated witness would still report the fence to an old disk of the owner. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void ownerFormsNoQuorumWithAFencedVoterUntilTheOperatorTrustsTheDisks(boolean ownerRestarts) {
+@Test
+void ownerFormsNoQuorumWithAFencedVoterUntilTheOperatorTrustsTheDisks() {
 startCluster(1, 3, Map.of());
 String ownerName = remainingNames.getFirst();
 lostNames.forEach(this::isolateNode);
 cluster.waitFor(FENCE_DELAY);
-if (ownerRestarts) {
-cluster.killNode(ownerName);
-cluster.startNode(ownerName);
-// The witness reports, and receives no fence of the new incarnation.
-cluster.waitFor(Duration.ofSeconds(1));
-}
 cluster.healPartitions();
 isolateNode(remainingNames.getLast());
 

@@ -207,7 +207,7 @@ class LogSplitFaultTest {
 
     /** A crash in a split left such a database in earlier releases. */
     @Test
-    void databaseWithoutARecordIsDeletedOnceItsGroupHasReplacedIt() {
+    void databaseWithoutARecordIsQuarantinedOnceItsGroupHasReplacedIt() {
         startCluster(5, Map.of("repair.delay", "5s"));
         split.splitPartition(SPLIT_WORKSPACE_ID);
         String childId = split.getPartition(SPLIT_WORKSPACE_ID).shardId();
@@ -223,8 +223,14 @@ class LogSplitFaultTest {
         cluster.startNode(followerName);
 
         split.operator.waitUntilHealthy();
-        split.waitForSuccess(split.operator.startOperation("compactions", Map.of()));
-        assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/" + childId));
+        String operationId = split.operator.startOperation("compactions", Map.of());
+cluster.waitFor(Duration.ofSeconds(20));
+List<String> names = split.operator.findStatus("").orElseThrow().nodes().stream().flatMap(node -> node.quarantinedReplicas().stream()).toList();
+assertThat(names).singleElement().asString().startsWith(childId + "-");
+assertThat(split.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null).parseTree().path("detail").asText()).contains("--delete " + names.getFirst());
+cluster.deleteQuarantinedReplicas(followerName);
+split.waitForSuccess(operationId);
+assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/" + childId) || path.startsWith("raft/quarantine/"));
     }
 
     private void startCluster(int logNodeCount, Map<String, String> settings) {

@@ -14,7 +14,7 @@ class UnrecordedControllerDatabaseTest {
     private static final String NAME = "log-5";
 
     @Test
-    void databaseIsDeletedOnceTheControllerHasReplacedTheNode() {
+    void databaseIsQuarantinedOnceTheControllerHasReplacedTheNode() {
         SplitCluster split = new SplitCluster(5, Map.of("repair.delay", "5s"));
         SimulatedCluster cluster = split.cluster;
         cluster.addNode("log");
@@ -27,6 +27,9 @@ class UnrecordedControllerDatabaseTest {
 
         cluster.startNode(NAME);
         split.operator.waitUntilHealthy();
+cluster.waitFor(Duration.ofSeconds(20));
+assertThat(disk.listPaths()).anyMatch(path -> path.matches("raft/quarantine/0-.*/state.*"));
+cluster.deleteQuarantinedReplicas(NAME);
 
         split.waitForSuccess(split.operator.startOperation("drains", Map.of("node", NAME)));
         assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/0"));
