@@ -1,13 +1,11 @@
 package com.worthwise.consensus;
 
-import com.worthwise.consensus.message.FenceResponse;
-import com.worthwise.consensus.message.FenceRequest;
-import com.worthwise.consensus.message.WaitingReplica;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.FenceResponse;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
@@ -21,6 +19,7 @@ import com.worthwise.consensus.message.ReplicaRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.message.WaitingReplica;
 import com.worthwise.consensus.microraft.RaftEngine;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
@@ -89,7 +88,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     private volatile List<StateMachine.Split> damagedSplits = List.of();
     private volatile boolean trusted;
     private volatile boolean closed;
-private volatile String stallReason = "";
+    private volatile String stallReason = "";
     private volatile long sizeBytes;
 
     LocalReplica(HostContext host, ReplicaSet<S> owner, long groupId, ReplicaRecord record, ReplicaLog log) {
@@ -214,21 +213,24 @@ private volatile String stallReason = "";
     }
 
     CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
-return callOnLoop(response -> response.complete(getLifecycle().answerFenceRequest(request)));
-}
+        return callOnLoop(response -> response.complete(getLifecycle().answerFenceRequest(request)));
+    }
 
-/** The reason of the result is empty unless the replica waits for other nodes or an operator. */
-CompletableFuture<WaitingReplica> describeRestartWait() {
-return callOnLoop(result -> result.complete(WaitingReplica.newBuilder().setGroupId(context.groupId())
-.setAddress(context.self().getAddress()).setReason(getLifecycle().describeRestartWait()).build()));
-}
+    /** The reason of the result is empty unless the replica waits for other nodes or an operator. */
+    CompletableFuture<WaitingReplica> describeRestartWait() {
+        return callOnLoop(result -> result.complete(WaitingReplica.newBuilder()
+                .setGroupId(context.groupId())
+                .setAddress(context.self().getAddress())
+                .setReason(getLifecycle().describeRestartWait())
+                .build()));
+    }
 
-/** Returns why the replica cannot continue without silent voters, or an empty string. */
-String getStallReason() {
-return stallReason;
-}
+    /** Returns why the replica cannot continue without silent voters, or an empty string. */
+    String getStallReason() {
+        return stallReason;
+    }
 
-CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
+    CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
         return callOnLoop(response -> CopySource.readLog(context, request, response));
     }
 
@@ -605,10 +607,10 @@ CompletableFuture<FetchLogResponse> fetchLog(FetchLogRequest request) {
         // First, so that appended proposals end as unknown, and only those that never ran as unavailable.
         if (lifecycle != null) {
             lifecycle.stopAllPhases(reason);
-// A replica that is opened again learns of its fence from the reports of the restart rule.
-if (lifecycle.fenceOwner.hasFence()) {
-trusted = false;
-}
+            // A replica that is opened again learns of its fence from the reports of the restart rule.
+            if (lifecycle.fenceOwner.hasFence()) {
+                trusted = false;
+            }
         }
         List<CompletableFuture<?>> calls;
         synchronized (pendingCalls) {
@@ -643,7 +645,7 @@ trusted = false;
         @Override
         public void handleStatus(ReplicaStatus newStatus) {
             status = newStatus;
-stallReason = getLifecycle().awaitsSilentVoters() ? getLifecycle().describeRestartWait() : "";
+            stallReason = getLifecycle().awaitsSilentVoters() ? getLifecycle().describeRestartWait() : "";
         }
 
         @Override

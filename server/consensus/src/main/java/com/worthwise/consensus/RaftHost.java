@@ -1,12 +1,9 @@
 package com.worthwise.consensus;
 
-import com.worthwise.protocol.message.LogHealth;
-
-import com.worthwise.consensus.message.FenceResponse;
-import com.worthwise.consensus.message.FenceRequest;
-
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.FenceResponse;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.message.QuarantineResponse;
 import com.worthwise.consensus.message.QuarantinedReplica;
@@ -34,6 +31,7 @@ import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.GroupMembership;
+import com.worthwise.protocol.message.LogHealth;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -216,25 +214,35 @@ public final class RaftHost {
     }
 
     public LogHealth getLogHealth() {
-return LogHealth.newBuilder().setPartitionAvailable(replicasByGroupId.values().stream()
-.anyMatch(replica -> replica.getGroupId() != CONTROLLER_GROUP_ID && !replica.getLeaderAddress().isEmpty())).setStallReason(findStallReason()).build();
-}
+        return LogHealth.newBuilder()
+                .setPartitionAvailable(replicasByGroupId.values().stream()
+                        .anyMatch(replica -> replica.getGroupId() != CONTROLLER_GROUP_ID
+                                && !replica.getLeaderAddress().isEmpty()))
+                .setStallReason(findStallReason())
+                .build();
+    }
 
-/** Returns why a local replica, preferably the controller's, cannot continue without silent voters, or an empty string. */
-public String findStallReason() {
-return replicasByGroupId.values().stream().filter(replica -> !replica.getStallReason().isEmpty()).findFirst()
-.map(replica -> (replica.getGroupId() == CONTROLLER_GROUP_ID ? "the controller" : "partition " + replica.getGroupId())
-+ " on " + host.environment.getAddress() + " is " + replica.getStallReason()).orElse("");
-}
+    /** Returns why a local replica, preferably the controller's, cannot continue without silent voters, or an empty string. */
+    public String findStallReason() {
+        return replicasByGroupId.values().stream()
+                .filter(replica -> !replica.getStallReason().isEmpty())
+                .findFirst()
+                .map(replica -> (replica.getGroupId() == CONTROLLER_GROUP_ID
+                                ? "the controller"
+                                : "partition " + replica.getGroupId())
+                        + " on " + host.environment.getAddress() + " is " + replica.getStallReason())
+                .orElse("");
+    }
 
-/** A node without a replica witnesses no fence. */
-private CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
-ReplicaRecord record = files.findRecord(CONTROLLER_GROUP_ID);
-return record != null && record.getState() == ReplicaRecord.State.LIVE ? getReplica(CONTROLLER_GROUP_ID).exchangeFence(request)
-: CompletableFuture.completedFuture(FenceResponse.getDefaultInstance());
-}
+    /** A node without a replica witnesses no fence. */
+    private CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
+        ReplicaRecord record = files.findRecord(CONTROLLER_GROUP_ID);
+        return record != null && record.getState() == ReplicaRecord.State.LIVE
+                ? getReplica(CONTROLLER_GROUP_ID).exchangeFence(request)
+                : CompletableFuture.completedFuture(FenceResponse.getDefaultInstance());
+    }
 
-private CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
+    private CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
         CompletableFuture<?> action = switch (request.getActionCase()) {
             case RESTORED_NAME -> restoreQuarantinedReplica(request.getRestoredName());
             case DELETED_NAME ->
@@ -295,8 +303,8 @@ private CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest
                 ConsensusMethods.READ_ROWS,
                 request -> getReplica(request.getGroupId()).readRows(request.getQuery()));
         transport.registerHandler(ConsensusMethods.EXCHANGE_FENCE, this::exchangeFence);
-new TrustDisksHandler(host, replicasByGroupId).registerHandlers(transport);
-transport.registerHandler(ConsensusMethods.MANAGE_QUARANTINE, this::manageQuarantine);
+        new TrustDisksHandler(host, replicasByGroupId).registerHandlers(transport);
+        transport.registerHandler(ConsensusMethods.MANAGE_QUARANTINE, this::manageQuarantine);
         transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());
         transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,

@@ -1,13 +1,10 @@
 package com.worthwise.consensus;
 
-import com.worthwise.consensus.restart.FenceOwner;
-import com.worthwise.consensus.message.FenceResponse;
-import com.worthwise.consensus.message.FenceRequest;
-import com.worthwise.consensus.restart.FenceWitness;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.FenceResponse;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
@@ -26,6 +23,8 @@ import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
 import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.restart.FenceOwner;
+import com.worthwise.consensus.restart.FenceWitness;
 import com.worthwise.consensus.restart.LostEntryCheck;
 import com.worthwise.consensus.restart.MemberReports;
 import com.worthwise.consensus.restart.MemberSurvey;
@@ -80,8 +79,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private static final long COPYING_LEARNER_GRACE_MILLIS = 3000;
 
     final FenceOwner fenceOwner;
-private final FenceWitness fenceWitness;
-private final ReplicaContext context;
+    private final FenceWitness fenceWitness;
+    private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaRecord record;
     private final ReplicaState state;
@@ -132,10 +131,12 @@ private final ReplicaContext context;
         this.leadership = leadership;
         this.checkpointer = new Checkpointer(context, state);
         this.observer = observer;
-this.fenceOwner = new FenceOwner(context, lostAddresses);
-this.fenceWitness = new FenceWitness(context);
+        this.fenceOwner = new FenceOwner(context, lostAddresses);
+        this.fenceWitness = new FenceWitness(context);
         this.startMillis = context.getNowMillis();
-        this.startedWithLostLog = content.isEmpty() || !context.host().wal.wasIntactAtStart() || context.host().seal.provesOutdated(context.log().getLogId());
+        this.startedWithLostLog = content.isEmpty()
+                || !context.host().wal.wasIntactAtStart()
+                || context.host().seal.provesOutdated(context.log().getLogId());
         this.nextStandingCheckMillis = startMillis + STANDING_CHECK_INTERVAL_MILLIS;
         this.nextWarningMillis = startMillis + WAIT_WARNING_INTERVAL_MILLIS;
         this.nextHandoverMillis = startMillis;
@@ -179,10 +180,10 @@ this.fenceWitness = new FenceWitness(context);
             restartRule.addHints(List.of(envelope.getSender().getAddress()));
         }
         if (fenceOwner.excludesAddress(envelope.getSender().getAddress())) {
-fenceOwner.recordContact(envelope.getSender().getAddress());
-return;
-}
-boolean idleLearner = trusted && catchUp == null && content.isEmpty();
+            fenceOwner.recordContact(envelope.getSender().getAddress());
+            return;
+        }
+        boolean idleLearner = trusted && catchUp == null && content.isEmpty();
         if (envelope.getRecipientId() != context.self().getReplicaId()
                 || (engine == null && !idleLearner)
                 || ForcedRecovery.isFromFormerMember(envelope, content)
@@ -214,7 +215,7 @@ boolean idleLearner = trusted && catchUp == null && content.isEmpty();
     /** Completes {@code response} once what it reports is durable. */
     void answerReportRequest(ReportRequest request, CompletableFuture<ReplicaReport> response) {
         fenceOwner.recordContact(request.getSenderAddress());
-if (request.getStartingReplicaId() != 0) {
+        if (request.getStartingReplicaId() != 0) {
             links.ignoreEarlierIncarnations(request.getStartingReplicaId(), request.getIncarnation());
             if (engine != null) {
                 engine.discardResponsesOf(request.getStartingReplicaId());
@@ -223,27 +224,30 @@ if (request.getStartingReplicaId() != 0) {
         ReplicaReport report = createReport()
                 .setIncarnation(request.getIncarnation())
                 .setRecordedMembership(context.getRecordedMembership())
-                .setTrusted(trusted).setWitnessedFence(fenceWitness.reportFence(request.getStartingReplicaId()))
+                .setTrusted(trusted)
+                .setWitnessedFence(fenceWitness.reportFence(request.getStartingReplicaId()))
                 .build();
         context.log().runWhenDurable(() -> response.complete(report));
     }
 
     FenceResponse answerFenceRequest(FenceRequest request) {
-fenceOwner.recordContact(request.getSender().getAddress());
-return fenceWitness.handleRequest(request, trusted);
-}
+        fenceOwner.recordContact(request.getSender().getAddress());
+        return fenceWitness.handleRequest(request, trusted);
+    }
 
-/** Returns why the replica waits for other nodes or an operator, or an empty string if it runs or copies. */
-String describeRestartWait() {
-return restartRule != null || !lostEntryReason.isEmpty() ? describeWait() : fenceOwner.describeWait();
-}
+    /** Returns why the replica waits for other nodes or an operator, or an empty string if it runs or copies. */
+    String describeRestartWait() {
+        return restartRule != null || !lostEntryReason.isEmpty() ? describeWait() : fenceOwner.describeWait();
+    }
 
-boolean awaitsSilentVoters() {
-return restartRule != null ? restartRule.awaitsSilentVoters() : !fenceOwner.describeWait().isEmpty();
-}
+    boolean awaitsSilentVoters() {
+        return restartRule != null
+                ? restartRule.awaitsSilentVoters()
+                : !fenceOwner.describeWait().isEmpty();
+    }
 
-void runMaintenance() {
-fenceOwner.exchangeFences();
+    void runMaintenance() {
+        fenceOwner.exchangeFences();
         contacts.recordLoopProgress();
         long nowMillis = context.getNowMillis();
         if (engine != null) {
@@ -291,10 +295,10 @@ fenceOwner.exchangeFences();
 
     /** Hands over leadership and takes a checkpoint, then runs {@code continuation}. */
     void stopGracefully(Runnable continuation) {
-fenceOwner.prepareStop().thenRun(() -> context.loop().execute(() -> handOverAndStop(continuation)));
-}
+        fenceOwner.prepareStop().thenRun(() -> context.loop().execute(() -> handOverAndStop(continuation)));
+    }
 
-private void handOverAndStop(Runnable continuation) {
+    private void handOverAndStop(Runnable continuation) {
         stopping = true;
         CompletableFuture<Object> handover = CompletableFuture.completedFuture(true);
         if (engine != null) {
@@ -436,7 +440,7 @@ private void handOverAndStop(Runnable continuation) {
     @Override
     @SuppressWarnings("ReferenceEquality") // A new role is published only when it differs.
     public void handleTaskFinished() {
-fenceWitness.discardMinorityFences();
+        fenceWitness.discardMinorityFences();
         if (engine != null) {
             leadership.checkRole(engine);
             leadership.advanceTransfer(engine);
@@ -483,7 +487,7 @@ fenceWitness.discardMinorityFences();
             return;
         }
         fenceOwner.inheritFences(reports);
-String bestAddress = reports.findBestAddress();
+        String bestAddress = reports.findBestAddress();
         LostEntryCheck lostEntries = new LostEntryCheck(reports, context.self().getAddress());
         if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {
             // With the copied log, this replica would otherwise count as one that never had those entries.
@@ -549,7 +553,7 @@ String bestAddress = reports.findBestAddress();
         context.log().releaseSalvage();
         limitRecoveredIndex();
         observer.handleTrusted();
-fenceOwner.start();
+        fenceOwner.start();
     }
 
     /** The log of a new learner can be older than its process, until it has the entry that added the learner. */
@@ -670,12 +674,14 @@ fenceOwner.start();
                         Memberships.selectNewer(content.getCommittedMembership(), record.getMembershipAtDeletion()))
                 .addAllLaterMemberships(content.listUncommittedMemberships())
                 .addAllCommittedFences(content.listFencesAt(content.getCommitIndex()))
-                .setLogLost(isLogLost()).setLeader(leadership.isActive());
+                .setLogLost(isLogLost())
+                .setLeader(leadership.isActive());
     }
 
-private boolean isLogLost() {
-return (startedWithLostLog && !trusted) || context.log().getLostPosition().getIndex() > 0;
-}
+    private boolean isLogLost() {
+        return (startedWithLostLog && !trusted)
+                || context.log().getLostPosition().getIndex() > 0;
+    }
 
     private RpcException rejectRecovery(String reason) {
         return new RpcException(

@@ -68,7 +68,7 @@ final class RaftCluster {
     final SimulatedNetwork network;
     final FakeController controller = new FakeController();
     private final Settings settings;
-private final boolean hostsController;
+    private final boolean hostsController;
     private final Map<String, Host> hostsByAddress = new TreeMap<>();
     private final Map<Slot, String> appliedNames = new HashMap<>();
     private final Map<Slot, String> acknowledgedNames = new HashMap<>();
@@ -78,12 +78,12 @@ private final boolean hostsController;
 
     /** Starts the founders of {@link #GROUP} and waits until it has a leader. */
     RaftCluster(long seed, Settings settings) {
-this(seed, settings, GROUP);
-}
+        this(seed, settings, GROUP);
+    }
 
-/** The same for {@code firstGroupId}. If that is the controller's, the nodes host no partitions. */
-RaftCluster(long seed, Settings settings, long firstGroupId) {
-this.hostsController = firstGroupId == RaftHost.CONTROLLER_GROUP_ID;
+    /** The same for {@code firstGroupId}. If that is the controller's, the nodes host no partitions. */
+    RaftCluster(long seed, Settings settings, long firstGroupId) {
+        this.hostsController = firstGroupId == RaftHost.CONTROLLER_GROUP_ID;
         this.simulation = new Simulation(seed);
         this.network = simulation.getNetwork();
         this.settings = settings;
@@ -146,7 +146,14 @@ this.hostsController = firstGroupId == RaftHost.CONTROLLER_GROUP_ID;
         StallableWal wal = new StallableWal(node);
         RaftHost host = new RaftHost(wal.createEnvironment(), new FileTransfers(node), controller.createRegistry(node));
         controller.startHeartbeats(node, host);
-        hostsByAddress.put(address, new Host(node, wal, hostsController ? host.openControllerReplicas(factory, () -> "") : host.openPartitionReplicas(factory)));
+        hostsByAddress.put(
+                address,
+                new Host(
+                        node,
+                        wal,
+                        hostsController
+                                ? host.openControllerReplicas(factory, () -> "")
+                                : host.openPartitionReplicas(factory)));
     }
 
     /** Stops the nodes at the same time, as SIGTERM does, and then cuts their power. */

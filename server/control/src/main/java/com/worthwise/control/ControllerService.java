@@ -208,14 +208,15 @@ public final class ControllerService implements RoleService {
 
     /** A seed that has left the group still redirects, since new nodes know only the seeds. */
     private RpcException createRedirect() {
-String stallReason = host.findStallReason();
+        String stallReason = host.findStallReason();
         ControllerStateMachine machine = getReplicas().findStateMachine(GROUP_ID);
         String leaderAddress = machine != null && machine.getGroup().isServing()
                 ? machine.getGroup().getLeaderAddress()
                 : context.controllerLink().getController().getLeaderAddress();
         return new RpcException(
                 RpcStatus.NOT_LEADER,
-                environment.getAddress() + " does not lead the controller group" + (stallReason.isEmpty() ? "" : ": " + stallReason),
+                environment.getAddress() + " does not lead the controller group"
+                        + (stallReason.isEmpty() ? "" : ": " + stallReason),
                 ByteString.copyFromUtf8(leaderAddress.equals(environment.getAddress()) ? "" : leaderAddress));
     }
 

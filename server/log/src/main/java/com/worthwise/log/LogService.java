@@ -159,7 +159,7 @@ public final class LogService implements RoleService {
 
     private void registerHandlers() {
         register(LogMethods.PING, CompletableFuture::completedFuture);
-register(LogMethods.GET_LOG_HEALTH, _ -> CompletableFuture.completedFuture(raftHost.getLogHealth()));
+        register(LogMethods.GET_LOG_HEALTH, _ -> CompletableFuture.completedFuture(raftHost.getLogHealth()));
         register(
                 LogMethods.WRITE,
                 request -> getReplica(request.getPartitionId()).getWriter().submitWrite(request));

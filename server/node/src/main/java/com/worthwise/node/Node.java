@@ -1,7 +1,5 @@
 package com.worthwise.node;
 
-import com.worthwise.routing.LogStallMonitor;
-
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.SeedHistory;
@@ -13,6 +11,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.DirectoryCache;
 import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.LogStallMonitor;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.NodeEraser;
 import com.worthwise.routing.RoleService;
@@ -38,7 +37,7 @@ public final class Node {
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
     private final NodeEraser eraser;
-private final LogStallMonitor stallMonitor;
+    private final LogStallMonitor stallMonitor;
     private volatile long startMillis;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -59,7 +58,7 @@ private final LogStallMonitor stallMonitor;
                 seedAddresses);
 
         directory = new DirectoryCache(context);
-stallMonitor = new LogStallMonitor(context);
+        stallMonitor = new LogStallMonitor(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
@@ -106,9 +105,9 @@ stallMonitor = new LogStallMonitor(context);
         directory.start();
         services.forEach(RoleService::start);
         eraser.start();
-if (gateway != null) {
-stallMonitor.start();
-}
+        if (gateway != null) {
+            stallMonitor.start();
+        }
         context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
         startMillis = getNowMillis();
@@ -132,7 +131,8 @@ stallMonitor.start();
                 && !stopping
                 && describeTimelineConflict().isEmpty()
                 && (gateway == null || gateway.isReady())
-                && getStallReason().isEmpty() && !context.router().getReachability().isCutOff();
+                && getStallReason().isEmpty()
+                && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
     }
 
@@ -142,11 +142,11 @@ stallMonitor.start();
     }
 
     /** Returns why no log partition can serve this node's gateway until voters return or an operator acts, or an empty string. */
-public String getStallReason() {
-return stallMonitor.getStallReason();
-}
+    public String getStallReason() {
+        return stallMonitor.getStallReason();
+    }
 
-/** Returns true if every local replica serves, so that another node may be restarted. */
+    /** Returns true if every local replica serves, so that another node may be restarted. */
     public boolean areReplicasReady() {
         return started && !stopping && services.stream().allMatch(RoleService::isReady);
     }

@@ -15,9 +15,10 @@ final class NodeEndpoints implements HttpHandler {
     private static final HttpResponse OK = HttpResponse.ofText(200, "ok\n");
     private static final HttpResponse NOT_READY = HttpResponse.ofText(503, "not ready\n");
     /** The probe needs no key, so it names no node. */
-private static final HttpResponse STALLED = HttpResponse.ofText(503, "not ready: every log partition waits for missing nodes; the log nodes' warnings name them\n");
+    private static final HttpResponse STALLED = HttpResponse.ofText(
+            503, "not ready: every log partition waits for missing nodes; the log nodes' warnings name them\n");
 
-private static final HttpResponse NO_GATEWAY =
+    private static final HttpResponse NO_GATEWAY =
             HttpResponse.ofProblem(404, "not_found", "this node does not have the gateway role", false);
     private static final HttpResponse STARTING =
             HttpResponse.ofProblem(503, "unavailable", "this node is starting", true);

@@ -1,7 +1,5 @@
 package com.worthwise.protocol;
 
-import com.worthwise.protocol.message.LogHealth;
-
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -23,6 +21,7 @@ import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.protocol.message.LogHealth;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.PollChangesRequest;
@@ -44,9 +43,10 @@ public final class LogMethods {
     public static final RpcMethod<Empty, Empty> PING = new RpcMethod<>(2, "ping", Empty.parser(), Empty.parser());
 
     /** Any log node. */
-public static final RpcMethod<Empty, LogHealth> GET_LOG_HEALTH = new RpcMethod<>(270, "get_log_health", Empty.parser(), LogHealth.parser());
+    public static final RpcMethod<Empty, LogHealth> GET_LOG_HEALTH =
+            new RpcMethod<>(270, "get_log_health", Empty.parser(), LogHealth.parser());
 
-/** Leader. The response follows fsync on a majority. */
+    /** Leader. The response follows fsync on a majority. */
     public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
             new RpcMethod<>(200, "write", WriteRequest.parser(), WriteResponse.parser());
 

@@ -50,10 +50,14 @@ public final class LogReachability implements ControllerLink.Participant {
     }
 
     List<String> listMemberAddresses() {
-return memberSource.get().stream().flatMap(List::stream).distinct().sorted().toList();
-}
+        return memberSource.get().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
 
-boolean isSilent(String address) {
+    boolean isSilent(String address) {
         return silentAddresses.contains(address);
     }
 

@@ -1,11 +1,9 @@
 package com.worthwise.consensus.replica;
 
-import com.worthwise.consensus.message.TrustDisksResponse;
-import com.worthwise.consensus.message.FenceRequest;
-import com.worthwise.consensus.message.FenceResponse;
-
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.FenceRequest;
+import com.worthwise.consensus.message.FenceResponse;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
@@ -21,6 +19,7 @@ import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
+import com.worthwise.consensus.message.TrustDisksResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures between Raft hosts. The first three are one-way. */
@@ -58,12 +57,13 @@ public final class ConsensusMethods {
             new RpcMethod<>(130, "raft_manage_quarantine", QuarantineRequest.parser(), QuarantineResponse.parser());
 
     public static final RpcMethod<FenceRequest, FenceResponse> EXCHANGE_FENCE =
-new RpcMethod<>(131, "raft_exchange_fence", FenceRequest.parser(), FenceResponse.parser());
-/** An operator's request, which the recipient turns into {@link #TRUST_LOCAL_DISK} for every log node. */
-public static final RpcMethod<Empty, TrustDisksResponse> TRUST_DISKS =
-new RpcMethod<>(132, "raft_trust_disks", Empty.parser(), TrustDisksResponse.parser());
-public static final RpcMethod<Empty, TrustDisksResponse> TRUST_LOCAL_DISK =
-new RpcMethod<>(133, "raft_trust_local_disk", Empty.parser(), TrustDisksResponse.parser());
+            new RpcMethod<>(131, "raft_exchange_fence", FenceRequest.parser(), FenceResponse.parser());
+    /** An operator's request, which the recipient turns into {@link #TRUST_LOCAL_DISK} for every log node. */
+    public static final RpcMethod<Empty, TrustDisksResponse> TRUST_DISKS =
+            new RpcMethod<>(132, "raft_trust_disks", Empty.parser(), TrustDisksResponse.parser());
 
-private ConsensusMethods() {}
+    public static final RpcMethod<Empty, TrustDisksResponse> TRUST_LOCAL_DISK =
+            new RpcMethod<>(133, "raft_trust_local_disk", Empty.parser(), TrustDisksResponse.parser());
+
+    private ConsensusMethods() {}
 }

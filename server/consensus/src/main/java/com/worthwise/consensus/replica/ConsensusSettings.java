@@ -36,15 +36,17 @@ public final class ConsensusSettings {
                     + " find corruption. Small replicas are read more often.");
 
     /**
- * Ends the wait after a power loss from which a zone does not return. It is off because no rule can tell a current disk from a
- * restored copy. Turn it on where data directories are never restored. See journal/restart-beside-lost-zone.md.
- */
-public static final Setting<Boolean> TRUST_DISKS = Setting.ofBoolean("recovery.trust_disks", false,
-"Lets a majority of intact disks continue without the silent voters, as `recover --trust-disks` does."
-+ " A data directory that is restored from a copy can then lose acknowledged writes.");
+     * Ends the wait after a power loss from which a zone does not return. It is off because no rule can tell a current disk from a
+     * restored copy. Turn it on where data directories are never restored. See journal/restart-beside-lost-zone.md.
+     */
+    public static final Setting<Boolean> TRUST_DISKS = Setting.ofBoolean(
+            "recovery.trust_disks",
+            false,
+            "Lets a majority of intact disks continue without the silent voters, as `recover --trust-disks` does."
+                    + " A data directory that is restored from a copy can then lose acknowledged writes.");
 
-public static final List<Setting<?>> ALL =
-            List.of(LEADER_TIMEOUT, FOLLOWER_LINGER, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL, TRUST_DISKS);
+    public static final List<Setting<?>> ALL = List.of(
+            LEADER_TIMEOUT, FOLLOWER_LINGER, MAX_RETAINED_BYTES, WAL_CHECKPOINT_BYTES, SCRUB_INTERVAL, TRUST_DISKS);
 
     private ConsensusSettings() {}
 }

@@ -18,7 +18,7 @@ public final class HostContext {
     public final WriteAheadLog wal;
     public final NodeEpochs epochs;
     public final SealFile seal;
-public final DiskTrust diskTrust;
+    public final DiskTrust diskTrust;
     public final NewChildren newChildren = new NewChildren();
     public final ConsensusMetrics metrics;
     public final IntSupplier replicaCount;
@@ -47,7 +47,8 @@ public final DiskTrust diskTrust;
         this.wal = wal;
         this.epochs = epochs;
         this.seal = seal;
-this.diskTrust = new DiskTrust(environment.getClock(), environment.getSettings().get(ConsensusSettings.TRUST_DISKS));
+        this.diskTrust =
+                new DiskTrust(environment.getClock(), environment.getSettings().get(ConsensusSettings.TRUST_DISKS));
         this.metrics = metrics;
         this.retainedBytes = retainedBytes;
         this.maxRetainedBytes = environment.getSettings().get(ConsensusSettings.MAX_RETAINED_BYTES);

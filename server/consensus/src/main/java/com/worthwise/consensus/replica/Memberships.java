@@ -1,7 +1,5 @@
 package com.worthwise.consensus.replica;
 
-import java.util.function.Predicate;
-
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
@@ -10,6 +8,7 @@ import com.worthwise.protocol.message.Replica;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Operations on the stored form of a membership. */
@@ -61,11 +60,15 @@ public final class Memberships {
     }
 
     /** Returns true if {@code addressFilter} accepts a majority of the voters of {@code record}. */
-public static boolean isMajority(MembershipRecord record, Predicate<String> addressFilter) {
-return 2 * listAddresses(record.getVotersList()).stream().filter(addressFilter).count() > record.getVotersCount();
-}
+    public static boolean isMajority(MembershipRecord record, Predicate<String> addressFilter) {
+        return 2
+                        * listAddresses(record.getVotersList()).stream()
+                                .filter(addressFilter)
+                                .count()
+                > record.getVotersCount();
+    }
 
-public static boolean isSoleVoter(MembershipRecord record, Member member) {
+    public static boolean isSoleVoter(MembershipRecord record, Member member) {
         return record.getVotersCount() == 1 && record.getVoters(0).equals(member);
     }
 

@@ -23,7 +23,7 @@ public final class SealFile {
     private final NodeEpochs epochs;
     private final long sealedEpoch;
     private final Set<Long> sealedLogIds = new HashSet<>();
-private final Set<Long> outdatedLogIds = new HashSet<>();
+    private final Set<Long> outdatedLogIds = new HashSet<>();
 
     /** Reads the seal, and compares it with the logs that the WAL has replayed. */
     public SealFile(Disk disk, NodeEpochs epochs, Map<Long, LogContent> contentsByLogId) {
@@ -36,8 +36,8 @@ private final Set<Long> outdatedLogIds = new HashSet<>();
             if (content != null && log.equals(describeLog(log.getLogId(), content))) {
                 sealedLogIds.add(log.getLogId());
             } else if (content != null && Positions.isAfter(log.getLast(), content.getLastPosition())) {
-outdatedLogIds.add(log.getLogId());
-}
+                outdatedLogIds.add(log.getLogId());
+            }
         }
     }
 
@@ -47,11 +47,11 @@ outdatedLogIds.add(log.getLogId());
     }
 
     /** Returns true if the replayed log ends before the sealed position. */
-public boolean provesOutdated(long logId) {
-return outdatedLogIds.contains(logId);
-}
+    public boolean provesOutdated(long logId) {
+        return outdatedLogIds.contains(logId);
+    }
 
-/** {@code contentsByLogId} must be durable and final. An unregistered process leaves the previous seal valid. */
+    /** {@code contentsByLogId} must be durable and final. An unregistered process leaves the previous seal valid. */
     public void writeSeal(Map<Long, LogContent> contentsByLogId) {
         if (epochs.isRegistered() && !contentsByLogId.isEmpty()) {
             StopSeal.Builder seal = StopSeal.newBuilder().setNodeEpoch(epochs.getEpoch());

@@ -1,12 +1,10 @@
 package com.worthwise.consensus.restart;
 
-import com.worthwise.consensus.message.WitnessedFence;
-import java.util.function.Predicate;
-
 import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.WitnessedFence;
 import com.worthwise.consensus.replica.Fences;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
@@ -16,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The latest report of each node about one group, this node's own included, and what follows from them. */
 public final class MemberReports {
@@ -124,18 +123,26 @@ public final class MemberReports {
     }
 
     /** Returns the reported fences of this replica's earlier incarnations that no witness is known to have discarded. */
-List<WitnessedFence> listUnrevokedFences() {
-return reportsByAddress.values().stream().map(ReplicaReport::getWitnessedFence).filter(WitnessedFence::hasOwner).distinct()
-.filter(fence -> fence.getWitnessAddressesList().stream().filter(this::hasReport)
-.allMatch(address -> getReport(address).getWitnessedFence().equals(fence))).toList();
-}
+    List<WitnessedFence> listUnrevokedFences() {
+        return reportsByAddress.values().stream()
+                .map(ReplicaReport::getWitnessedFence)
+                .filter(WitnessedFence::hasOwner)
+                .distinct()
+                .filter(fence -> fence.getWitnessAddressesList().stream()
+                        .filter(this::hasReport)
+                        .allMatch(address ->
+                                getReport(address).getWitnessedFence().equals(fence)))
+                .toList();
+    }
 
-/** Returns true if in each current membership, a majority of the voters has sent a report that {@code filter} accepts. */
-boolean hasMajority(Predicate<ReplicaReport> filter) {
-return listCurrentMemberships().stream().allMatch(membership -> Memberships.isMajority(membership, address -> hasReport(address) && filter.test(getReport(address))));
-}
+    /** Returns true if in each current membership, a majority of the voters has sent a report that {@code filter} accepts. */
+    boolean hasMajority(Predicate<ReplicaReport> filter) {
+        return listCurrentMemberships().stream()
+                .allMatch(membership -> Memberships.isMajority(
+                        membership, address -> hasReport(address) && filter.test(getReport(address))));
+    }
 
-public Standing getStanding() {
+    public Standing getStanding() {
         if (listCurrentMemberships().stream().anyMatch(membership -> Memberships.isMember(membership, self))) {
             return Standing.MEMBER;
         }

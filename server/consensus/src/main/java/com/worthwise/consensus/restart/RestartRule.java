@@ -1,9 +1,8 @@
 package com.worthwise.consensus.restart;
 
-import com.worthwise.consensus.message.WitnessedFence;
-import com.worthwise.consensus.message.ReplicaReport;
-
 import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.ReplicaReport;
+import com.worthwise.consensus.message.WitnessedFence;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.Positions;
@@ -36,10 +35,11 @@ public final class RestartRule {
     /** With this many voters, every quorum has one that is neither the starting nor the skipped replica. */
     static final int MIN_VOTER_COUNT_TO_SKIP = 5;
 
-    private static final String TRUST_REMEDY = ", since this disk may be an old copy: start those nodes, or if no data directory was"
-+ " restored from a copy, run `worthwise recover --trust-disks`";
+    private static final String TRUST_REMEDY =
+            ", since this disk may be an old copy: start those nodes, or if no data directory was"
+                    + " restored from a copy, run `worthwise recover --trust-disks`";
 
-private final ReplicaContext context;
+    private final ReplicaContext context;
     private final List<Member> initialMembers;
     private final Set<String> lostAddresses;
     private final MemberReports reports;
@@ -86,15 +86,19 @@ private final ReplicaContext context;
     }
 
     /** Returns true if voters have been silent for so long that the replica would have skipped them if it could. */
-public boolean awaitsSilentVoters() {
-return context.getNowMillis() - startMillis >= 2 * SKIP_DELAY_MILLIS && !reports.listMissingAddresses().isEmpty();
-}
+    public boolean awaitsSilentVoters() {
+        return context.getNowMillis() - startMillis >= 2 * SKIP_DELAY_MILLIS
+                && !reports.listMissingAddresses().isEmpty();
+    }
 
-public String describeWait() {
+    public String describeWait() {
         List<String> missingAddresses = reports.listMissingAddresses();
         if (!missingAddresses.isEmpty()) {
             return "waiting for the log position of " + String.join(", ", missingAddresses)
-+ (reports.hasMajority(RestartRule::isIntact) && context.getNowMillis() - startMillis >= SKIP_DELAY_MILLIS ? TRUST_REMEDY : "");
+                    + (reports.hasMajority(RestartRule::isIntact)
+                                    && context.getNowMillis() - startMillis >= SKIP_DELAY_MILLIS
+                            ? TRUST_REMEDY
+                            : "");
         }
         if (awaitsRegistration()) {
             return "waiting for the controller to register this node";
@@ -180,35 +184,35 @@ public String describeWait() {
         if (lostAddresses.containsAll(addresses)) {
             return true;
         }
-if (context.getNowMillis() - startMillis < SKIP_DELAY_MILLIS) {
-return false;
-}
-HostContext host = context.host();
-if (host.diskTrust.isGranted(startMillis) && reports.hasMajority(RestartRule::isIntact)) {
-return true;
-}
-if (addresses.size() > 1 && !reports.hasMajority(_ -> true)) {
-return false;
-}
-long logId = context.log().getLogId();
-return (addresses.size() == 1 && reports.getMinVoterCount(addresses.getFirst()) >= MIN_VOTER_COUNT_TO_SKIP)
-|| host.seal.provesCurrent(logId)
-|| host.newChildren.isFirstReplica(context.groupId(), logId)
-|| addresses.stream().allMatch(this::isFenced)
-|| reports.listUnrevokedFences().stream().anyMatch(this::isReportedByAllWitnesses);
-}
+        if (context.getNowMillis() - startMillis < SKIP_DELAY_MILLIS) {
+            return false;
+        }
+        HostContext host = context.host();
+        if (host.diskTrust.isGranted(startMillis) && reports.hasMajority(RestartRule::isIntact)) {
+            return true;
+        }
+        if (addresses.size() > 1 && !reports.hasMajority(_ -> true)) {
+            return false;
+        }
+        long logId = context.log().getLogId();
+        return (addresses.size() == 1 && reports.getMinVoterCount(addresses.getFirst()) >= MIN_VOTER_COUNT_TO_SKIP)
+                || host.seal.provesCurrent(logId)
+                || host.newChildren.isFirstReplica(context.groupId(), logId)
+                || addresses.stream().allMatch(this::isFenced)
+                || reports.listUnrevokedFences().stream().anyMatch(this::isReportedByAllWitnesses);
+    }
 
-private boolean isFenced(String address) {
-return reports.getCommittedFenceEpoch(address) >= context.host().epochs.getPeerEpochBound(address);
-}
+    private boolean isFenced(String address) {
+        return reports.getCommittedFenceEpoch(address) >= context.host().epochs.getPeerEpochBound(address);
+    }
 
-private boolean isReportedByAllWitnesses(WitnessedFence fence) {
-return fence.getWitnessAddressesList().stream().allMatch(reports::hasReport);
-}
+    private boolean isReportedByAllWitnesses(WitnessedFence fence) {
+        return fence.getWitnessAddressesList().stream().allMatch(reports::hasReport);
+    }
 
-private static boolean isIntact(ReplicaReport report) {
-return report.getLast().getIndex() > 0 && !report.getLogLost();
-}
+    private static boolean isIntact(ReplicaReport report) {
+        return report.getLast().getIndex() > 0 && !report.getLogLost();
+    }
 
     private void finishRule() {
         cancelRule();

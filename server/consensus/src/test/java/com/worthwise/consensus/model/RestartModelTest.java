@@ -1,34 +1,54 @@
 package com.worthwise.consensus.model;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** For a long run, set {@code -Dmodel.seed_count}. */
 final class RestartModelTest {
-private static final long SEED_COUNT = Long.getLong("model.seed_count", 500);
+    private static final long SEED_COUNT = Long.getLong("model.seed_count", 500);
 
-@ParameterizedTest(name = "controller={0} voterCount={1} membershipChanges={2}")
-@CsvSource({"true,3,false", "true,3,true", "true,5,false", "true,5,true", "false,3,false", "false,3,true", "false,5,false", "false,5,true"})
-void losesNoCommittedEntryAndSkipsAnyMinority(boolean controller, int voterCount, boolean membershipChanges) {
-long minoritySkipCount = LongStream.rangeClosed(1, SEED_COUNT).parallel().map(seed -> {
-RestartModel model = new RestartModel(seed, controller, voterCount, membershipChanges, Weakening.NONE);
-assertThat(model.findViolation()).as("seed %d", seed).isEmpty();
-return model.recoveryCounts[voterCount / 2];
-}).sum();
+    @ParameterizedTest(name = "controller={0} voterCount={1} membershipChanges={2}")
+    @CsvSource({
+        "true,3,false",
+        "true,3,true",
+        "true,5,false",
+        "true,5,true",
+        "false,3,false",
+        "false,3,true",
+        "false,5,false",
+        "false,5,true"
+    })
+    void losesNoCommittedEntryAndSkipsAnyMinority(boolean controller, int voterCount, boolean membershipChanges) {
+        long minoritySkipCount = LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .map(seed -> {
+                    RestartModel model =
+                            new RestartModel(seed, controller, voterCount, membershipChanges, Weakening.NONE);
+                    assertThat(model.findViolation()).as("seed %d", seed).isEmpty();
+                    return model.recoveryCounts[voterCount / 2];
+                })
+                .sum();
 
-assertThat(minoritySkipCount).isGreaterThan(SEED_COUNT / 100);
-}
+        assertThat(minoritySkipCount).isGreaterThan(SEED_COUNT / 100);
+    }
 
-@ParameterizedTest
-@EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
-void losesACommittedEntryWithoutACondition(Weakening weakening) {
-boolean violated = LongStream.range(weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT)).anyMatch(seed ->
-!new RestartModel(seed, weakening.controller, weakening.voterCount, weakening.needsMembershipChanges(), weakening).findViolation().isEmpty());
+    @ParameterizedTest
+    @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void losesACommittedEntryWithoutACondition(Weakening weakening) {
+        boolean violated = LongStream.range(weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT))
+                .anyMatch(seed -> !new RestartModel(
+                                seed,
+                                weakening.controller,
+                                weakening.voterCount,
+                                weakening.needsMembershipChanges(),
+                                weakening)
+                        .findViolation()
+                        .isEmpty());
 
-assertThat(violated).isTrue();
-}
+        assertThat(violated).isTrue();
+    }
 }

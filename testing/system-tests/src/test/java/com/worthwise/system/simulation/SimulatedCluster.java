@@ -1,9 +1,8 @@
 package com.worthwise.system.simulation;
 
+import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
-
-import com.google.protobuf.MessageLite;
 import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
@@ -69,16 +68,16 @@ public final class SimulatedCluster implements TestCluster {
     private final SimulatedNode clientNode;
     private final ClusterOperator operator;
     private final int zoneCount;
-private boolean historiesKept;
+    private boolean historiesKept;
 
     /** Starts the nodes of {@code topology}, such as {@code all=3}, and runs until the cluster is healthy. */
     public SimulatedCluster(long seed, String topology, Map<String, String> overrides) {
-this(seed, topology, overrides, 0);
-}
+        this(seed, topology, overrides, 0);
+    }
 
-/** The same with the nodes in {@code zoneCount} failure domains in turn. With 0, each node is its own domain. */
-public SimulatedCluster(long seed, String topology, Map<String, String> overrides, int zoneCount) {
-this.zoneCount = zoneCount;
+    /** The same with the nodes in {@code zoneCount} failure domains in turn. With 0, each node is its own domain. */
+    public SimulatedCluster(long seed, String topology, Map<String, String> overrides, int zoneCount) {
+        this.zoneCount = zoneCount;
         simulation = new Simulation(seed);
         for (String part : topology.split(",", -1)) {
             String[] roleAndCount = part.split("=", -1);
@@ -122,16 +121,24 @@ this.zoneCount = zoneCount;
     }
 
     /** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
-public void deleteQuarantinedReplicas(String name) {
-callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance()).getReplicasList()
-.forEach(replica -> callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.newBuilder().setDeletedName(replica.getName()).build()));
-}
+    public void deleteQuarantinedReplicas(String name) {
+        callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance())
+                .getReplicasList()
+                .forEach(replica -> callNode(
+                        name,
+                        ConsensusMethods.MANAGE_QUARANTINE,
+                        QuarantineRequest.newBuilder()
+                                .setDeletedName(replica.getName())
+                                .build()));
+    }
 
-public String getFailureDomain(String name) {
-return zoneCount == 0 ? name : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zoneCount;
-}
+    public String getFailureDomain(String name) {
+        return zoneCount == 0
+                ? name
+                : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zoneCount;
+    }
 
-public Simulation getSimulation() {
+    public Simulation getSimulation() {
         return simulation;
     }
 

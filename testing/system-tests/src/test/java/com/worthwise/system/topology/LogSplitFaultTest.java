@@ -224,13 +224,21 @@ class LogSplitFaultTest {
 
         split.operator.waitUntilHealthy();
         String operationId = split.operator.startOperation("compactions", Map.of());
-cluster.waitFor(Duration.ofSeconds(20));
-List<String> names = split.operator.findStatus("").orElseThrow().nodes().stream().flatMap(node -> node.quarantinedReplicas().stream()).toList();
-assertThat(names).singleElement().asString().startsWith(childId + "-");
-assertThat(split.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null).parseTree().path("detail").asText()).contains("--delete " + names.getFirst());
-cluster.deleteQuarantinedReplicas(followerName);
-split.waitForSuccess(operationId);
-assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/" + childId) || path.startsWith("raft/quarantine/"));
+        cluster.waitFor(Duration.ofSeconds(20));
+        List<String> names = split.operator.findStatus("").orElseThrow().nodes().stream()
+                .flatMap(node -> node.quarantinedReplicas().stream())
+                .toList();
+        assertThat(names).singleElement().asString().startsWith(childId + "-");
+        assertThat(split.operator
+                        .sendRequest("GET", "/v1/admin/operations/" + operationId, null)
+                        .parseTree()
+                        .path("detail")
+                        .asText())
+                .contains("--delete " + names.getFirst());
+        cluster.deleteQuarantinedReplicas(followerName);
+        split.waitForSuccess(operationId);
+        assertThat(disk.listPaths())
+                .noneMatch(path -> path.startsWith("raft/state/" + childId) || path.startsWith("raft/quarantine/"));
     }
 
     private void startCluster(int logNodeCount, Map<String, String> settings) {

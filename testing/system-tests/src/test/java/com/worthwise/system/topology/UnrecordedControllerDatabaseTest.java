@@ -27,9 +27,9 @@ class UnrecordedControllerDatabaseTest {
 
         cluster.startNode(NAME);
         split.operator.waitUntilHealthy();
-cluster.waitFor(Duration.ofSeconds(20));
-assertThat(disk.listPaths()).anyMatch(path -> path.matches("raft/quarantine/0-.*/state.*"));
-cluster.deleteQuarantinedReplicas(NAME);
+        cluster.waitFor(Duration.ofSeconds(20));
+        assertThat(disk.listPaths()).anyMatch(path -> path.matches("raft/quarantine/0-.*/state.*"));
+        cluster.deleteQuarantinedReplicas(NAME);
 
         split.waitForSuccess(split.operator.startOperation("drains", Map.of("node", NAME)));
         assertThat(disk.listPaths()).noneMatch(path -> path.startsWith("raft/state/0"));
