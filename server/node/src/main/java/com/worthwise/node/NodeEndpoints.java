@@ -80,9 +80,11 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     private HttpResponse createReadinessResponse(boolean ready) {
-if (!ready && node.describeTimelineConflict().isEmpty() && !node.getStallReason().isEmpty()) {
-return STALLED;
-}
+        if (!ready
+                && node.describeTimelineConflict().isEmpty()
+                && !node.getStallReason().isEmpty()) {
+            return STALLED;
+        }
         String conflict = node.describeTimelineConflict();
         if (!conflict.isEmpty()) {
             return HttpResponse.ofText(503, "not ready: " + conflict + "\n");

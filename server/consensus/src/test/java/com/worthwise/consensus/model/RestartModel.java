@@ -127,7 +127,8 @@ final class RestartModel {
     /** Returns the first violation of safety, or an empty string. */
     String findViolation() {
         for (int phase = 0; phase < PHASE_COUNT && violation.isEmpty(); phase++) {
-            exchangeMask = random.nextInt(1 << usedCount) & random.nextInt(1 << usedCount);
+            exchangeMask = random.nextInt(1 << usedCount);
+            exchangeMask &= random.nextInt(1 << usedCount);
             if (random.nextInt(3) == 0 && !fenceRequests.isEmpty()) {
                 messages.addAll(fenceRequests.subList(
                         Math.max(0, fenceRequests.size() - 1 - random.nextInt(20)), fenceRequests.size()));

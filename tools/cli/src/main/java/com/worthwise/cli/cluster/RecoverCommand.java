@@ -1,8 +1,12 @@
 package com.worthwise.cli.cluster;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.cli.terminal.CommandException;
 import com.worthwise.cli.terminal.PrintingCommand;
+import com.worthwise.consensus.message.TrustDisksResponse;
+import com.worthwise.consensus.message.WaitingReplica;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
@@ -58,6 +62,13 @@ public final class RecoverCommand extends PrintingCommand {
     private boolean controller;
 
     @Option(
+            names = "--trust-disks",
+            description =
+                    "Continue every waiting group that has an intact majority. Missing nodes may return with their data."
+                            + " Use it only if no data directory was restored from a copy.")
+    private boolean disksTrusted;
+
+    @Option(
             names = "--adopt-node",
             paramLabel = "NAME",
             split = ",",
@@ -73,21 +84,47 @@ public final class RecoverCommand extends PrintingCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         int targetCount = (controller ? 1 : 0)
+                + (disksTrusted ? 1 : 0)
                 + (partitionId == null ? 0 : 1)
                 + (lostNode == null ? 0 : 1)
                 + (adoptedNodes.isEmpty() ? 0 : 1);
         if (targetCount != 1 || (partitionId != null && partitionId == CONTROLLER_GROUP_ID)) {
             throw createUsageError(
-                    "give one of --lost-node, --adopt-node, --partition with an ID other than 0, and --controller");
+                    "give one of --lost-node, --adopt-node, --trust-disks, --partition with an ID other than 0, and --controller");
         }
         if (lostNode != null) {
             recoverLostNode(lostNode);
+        } else if (disksTrusted) {
+            trustDisks();
         } else if (!adoptedNodes.isEmpty()) {
             adoptNodes();
         } else {
             forceGroup(Objects.requireNonNullElse(partitionId, CONTROLLER_GROUP_ID));
         }
         return 0;
+    }
+
+    private void trustDisks() throws IOException, InterruptedException {
+        if (dataLossAccepted) {
+            throw createUsageError("--trust-disks forces no group: omit --accept-data-loss");
+        }
+        TrustDisksResponse response = callNode(ConsensusMethods.TRUST_DISKS, Empty.getDefaultInstance());
+        if (response.getWaitingReplicasCount() > 0) {
+            WaitingReplica first = response.getWaitingReplicas(0);
+            throw new CommandException(
+                    response.getContinuedGroupIdsCount() + " groups continue, but no majority is intact in: "
+                            + describeGroups(response.getWaitingReplicasList().stream()
+                                    .map(WaitingReplica::getGroupId)
+                                    .distinct()
+                                    .sorted()
+                                    .toList())
+                            + ". Start their other members, or use --lost-node. On " + first.getAddress() + ", "
+                            + describeGroups(List.of(first.getGroupId())) + " reports: " + first.getReason());
+        }
+        printResult(
+                Map.of("continued_partition_ids", response.getContinuedGroupIdsList()),
+                () -> response.getContinuedGroupIdsCount()
+                        + " groups continue, and none waits. The missing nodes may return with their data.");
     }
 
     private void recoverLostNode(String name) throws IOException, InterruptedException {
