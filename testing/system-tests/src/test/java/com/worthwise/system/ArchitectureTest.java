@@ -40,7 +40,7 @@ class ArchitectureTest {
             Map.entry("gateway", List.of("routing", "embedder", "keyword")),
             Map.entry("node", List.of("log", "control", "vector", "gateway", "storage")),
             Map.entry("launcher", List.of("client", "runtime")),
-            Map.entry("testkit", List.of("launcher", "embedder", "protocol")),
+            Map.entry("testkit", List.of("launcher", "embedder", "keyword")),
             Map.entry("benchmarks", List.of("testkit")),
             Map.entry("cli", List.of("node", "launcher")));
 
