@@ -137,6 +137,7 @@ final class TimelineCoordinator implements RecoveryAuthority {
         }
         return context.peerDiscovery()
                 .surveyNodes()
+                .thenApply(this::requireNoForeignLogNode)
                 .thenCompose(peers -> callController(
                         ControlMethods.REPLACE_PARTITION,
                         request.addAllRecoveredPartitions(ClusterDiscovery.listRecoveredPartitions(peers))
@@ -284,6 +285,19 @@ final class TimelineCoordinator implements RecoveryAuthority {
                     }
                     return true;
                 });
+    }
+
+    /** A log node that has missed a recovery can have the last replica of a partition that seems lost. */
+    private List<PeerAddresses> requireNoForeignLogNode(List<PeerAddresses> peers) {
+        for (PeerAddresses peer : peers) {
+            if (isLogNode(peer) && Timelines.areDifferent(getOwnTimeline(), getTimeline(peer))) {
+                throw new RpcException(
+                        RpcStatus.REJECTED,
+                        "node " + peer.getNode().getName()
+                                + " is on another timeline, and can have a replica of the lost partition: move it with --adopt-node, or stop it");
+            }
+        }
+        return peers;
     }
 
     private Timeline getOwnTimeline() {

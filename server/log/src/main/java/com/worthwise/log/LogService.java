@@ -9,6 +9,7 @@ import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.StateMachineFactory;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.SurvivingPartitions;
 import com.worthwise.log.repair.MemberCopies;
 import com.worthwise.log.state.CopyReader;
@@ -231,12 +232,15 @@ public final class LogService implements RoleService {
 
     private CompletableFuture<PartitionDescriptor> resolveOverlap(ResolveOverlapRequest request) {
         PartitionReplica replica = getReplica(request.getPartitionId());
-        ByteString command = RecoveryCommands.createCommand(
+        LogCommand command = RecoveryCommands.createCommand(
                 environment,
                 SurvivingPartitions.newBuilder()
                         .addAllLocations(request.getSurvivingChildrenList())
                         .setHighestKnownEpoch(request.getHighestKnownEpoch()));
-        return replica.getGroup().proposeCommand(command, Object.class).thenApply(_ -> replica.getPartition());
+        return CompletableFuture.completedFuture(command)
+                .thenComposeAsync(
+                        replica.getWriter()::proposeRecovery, replica.getGroup().getEventLoop())
+                .thenApply(_ -> replica.getPartition());
     }
 
     private CompletableFuture<Empty> changeMembership(ChangeMembershipRequest request) {

@@ -91,17 +91,16 @@ final class RecoveryCommands {
                 .filter(location ->
                         KeyRanges.containsKey(range, location.getRange().getStartKey()))
                 .forEach(survivors::addLocations);
-        return createCommand(environment, survivors);
+        return createCommand(environment, survivors).toByteString();
     }
 
-    static ByteString createCommand(NodeEnvironment environment, SurvivingPartitions.Builder survivors) {
+    static LogCommand createCommand(NodeEnvironment environment, SurvivingPartitions.Builder survivors) {
         return LogCommand.newBuilder()
                 .setSkipVersions(true)
                 .setSurvivors(survivors
                         .setFirstUnusedId(RandomIds.drawId(environment.createRandom()))
                         .setOwnAddress(environment.getAddress()))
-                .build()
-                .toByteString();
+                .build();
     }
 
     private static boolean isSupersededBy(PartitionDescriptor partition, PartitionLocation owner) {

@@ -52,6 +52,7 @@ public final class LostNodeRecovery {
     private final Map<Long, MembershipRecord> recordedMemberships = new ConcurrentSkipListMap<>();
     private final Set<ByteString> recoveredDescriptions = new CopyOnWriteArraySet<>();
     private int settledRoundCount;
+    private volatile String lastStepFailure = "";
 
     public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, LossReport report) {
         this.report = report;
@@ -132,9 +133,9 @@ public final class LostNodeRecovery {
         }
         return Futures.collectResults(steps)
                 .exceptionally(failure -> {
-                    LOGGER.info(
-                            "a recovery step will be repeated: {}",
-                            Futures.unwrapFailure(failure).getMessage());
+                    lastStepFailure =
+                            String.valueOf(Futures.unwrapFailure(failure).getMessage());
+                    LOGGER.info("a recovery step will be repeated: {}", lastStepFailure);
                     return List.of();
                 })
                 .thenCompose(_ -> scheduleRound());
@@ -177,7 +178,7 @@ public final class LostNodeRecovery {
             if (isRefused(group)) {
                 response.addRefusedGroupIds(group.groupId());
             } else {
-                response.addPendingGroupIds(group.groupId());
+                response.addPendingGroupIds(group.groupId()).setPendingReason(lastStepFailure);
             }
         }
         affectedGroupIds.removeAll(report.lossyGroupIds);

@@ -162,6 +162,12 @@ public final class LeaderWriter {
         return proposeCommand(LogCommand.newBuilder().setChange(request), Object.class);
     }
 
+    /** Proposes a recovery's {@code command}, which skips versions and can reduce the range. */
+    public CompletableFuture<Object> proposeRecovery(LogCommand command) {
+        pauseEvaluation();
+        return proposeCommand(command.toBuilder(), Object.class);
+    }
+
     /** Accounts for the writes of a command that has just been applied. */
     public void recordWrites(List<Change> changes) {
         tracker.recordWrites(changes, clock.getMonotonicMillis());

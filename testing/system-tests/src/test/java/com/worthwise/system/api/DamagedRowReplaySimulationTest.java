@@ -3,6 +3,7 @@ package com.worthwise.system.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.worthwise.client.model.Operation;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
@@ -239,8 +240,12 @@ class DamagedRowReplaySimulationTest {
         otherWorkspace.getDocument("deleted").requireStatus(404);
         assertThat(otherWorkspace.searchAllChunks().listHitValues("document_id"))
                 .containsOnly("earlier", "kept");
-        workspace.verifyStores();
-        otherWorkspace.verifyStores();
+        // The operator waits in simulated time, and this runs once for each disk operation of a recovery.
+        Operation verification = cluster.getOperator()
+                .waitForOperation(
+                        cluster.getOperator().startOperation("verifications", Map.of()), Duration.ofMinutes(1));
+        assertThat(verification.state()).isEqualTo("succeeded");
+        assertThat(verification.result().countDifferences()).isZero();
     }
 
     @Test

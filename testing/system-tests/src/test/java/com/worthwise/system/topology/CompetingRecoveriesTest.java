@@ -230,9 +230,30 @@ class CompetingRecoveriesTest {
     @ExpectedToFail("Without an outside witness, nodes that receive no message cannot learn of the recovery")
     void cutOffSideRefusesWritesAfterARecovery() {
         List<String> lostNames = isolateFirstNode(3);
+        split.writePages(1);
         declareLost(firstName, lostNames);
 
         assertThat(split.tryWritePage("w0")).isFalse();
+    }
+
+    @Test
+    void partitionIsNotEmptiedWhileItsLastReplicaRunsOnAnotherTimeline() {
+        startCluster(4);
+        String spareName = split.listSpareNames().getFirst();
+        cluster.addNode("log");
+        cluster.waitFor(Duration.ofSeconds(20));
+        split.followerNames.forEach(cluster::destroyNode);
+        cluster.killNode(firstName);
+        cluster.waitFor(Duration.ofSeconds(3));
+        cluster.callNode(spareName, LogMethods.FORCE_RECOVERY, ForceRecoveryRequest.getDefaultInstance());
+        startAndWait(List.of(firstName));
+
+        assertThat(split.recoverWithDataLoss(spareName, secondName).getPendingReason())
+                .contains(firstName, "--adopt-node");
+
+        split.adoptNode(spareName, firstName, false);
+        declareLost(spareName, split.followerNames);
+        split.assertPagesReadable();
     }
 
     @Test

@@ -147,6 +147,7 @@ public final class RecoverCommand extends PrintingCommand {
         if (response.getPendingGroupIdsCount() > 0) {
             throw new CommandException(
                     "the recovery has not finished in: " + describeGroups(response.getPendingGroupIdsList())
+                            + (response.getPendingReason().isEmpty() ? "" : " (" + response.getPendingReason() + ")")
                             + ". Run the command again, after running it for any other lost node");
         }
         printResult(
