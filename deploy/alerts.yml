@@ -104,6 +104,11 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has not erased removed content within erasure.max_delay" }
+      - alert: WorthwiseReplicaQuarantined
+        expr: worthwise_raft_replicas_quarantined > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has a quarantined log replica, which blocks erasure. worthwise status names it" }
       - alert: WorthwiseDiskFaulty
         expr: >-
           increase(worthwise_store_disk_failures_total[1h]) > 0 or increase(worthwise_store_rebuilds_total[1h]) > 0

@@ -156,7 +156,7 @@ export interface SearchResponse {
 export type Store = "log" | "text" | "metadata" | "vector";
 
 export interface ClusterStatus {
-  nodes: { name: string; roles: (Store | "gateway")[]; state: string }[];
+  nodes: { name: string; roles: (Store | "gateway")[]; state: string; quarantined_replicas: string[] }[];
   shards: {
     store: Store;
     shard_id: string | number;

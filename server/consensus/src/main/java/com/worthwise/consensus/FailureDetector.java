@@ -97,8 +97,8 @@ final class FailureDetector {
     private CompletableFuture<Empty> receiveKeepalive(Keepalive keepalive) {
         for (Keepalive.Group group : keepalive.getGroupsList()) {
             LocalReplica<?> replica = replicasByGroupId.get(group.getGroupId());
-            if (replica != null) {
-                replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
+            // A leader that cannot revoke its fence drops its followers' acknowledgments, so it must step down.
+if (replica != null && (group.getFromLeader() || replica.getStallReason().isEmpty())) { replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
                 if (keepalive.hasDiskStatus()) {
                     replica.getContacts().recordDiskStatus(keepalive.getSenderAddress(), keepalive.getDiskStatus());
                 }
