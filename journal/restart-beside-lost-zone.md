@@ -40,6 +40,7 @@ The first scheduler let every replica revoke at once, and found 0 to 2 runs of 3
 
 18 of 300,000 runs then failed with every condition in force. The trace showed a defect of the model: a candidate did not step down at an append of its own term.
 It had also produced the only counterexamples to one condition, that a witness discards a fence which no longer leaves a majority after the group has grown. That condition stays, by argument alone.
+The corrected model had no violation in 300,000 runs of each of its eight configurations.
 
 The model has no fsync delay, learners or snapshots. `WitnessedFenceTest` and `ZoneLossSimulationTest` run the real code.
 

@@ -98,7 +98,9 @@ final class FailureDetector {
         for (Keepalive.Group group : keepalive.getGroupsList()) {
             LocalReplica<?> replica = replicasByGroupId.get(group.getGroupId());
             // A leader that cannot revoke its fence drops its followers' acknowledgments, so it must step down.
-if (replica != null && (group.getFromLeader() || replica.getStallReason().isEmpty())) { replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
+            if (replica != null
+                    && (group.getFromLeader() || replica.getStallReason().isEmpty())) {
+                replica.getContacts().recordKeepalive(keepalive.getSenderAddress(), group);
                 if (keepalive.hasDiskStatus()) {
                     replica.getContacts().recordDiskStatus(keepalive.getSenderAddress(), keepalive.getDiskStatus());
                 }

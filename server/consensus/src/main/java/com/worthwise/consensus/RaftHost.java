@@ -108,7 +108,11 @@ public final class RaftHost {
         SealFile seal = new SealFile(environment.getDisk(), epochs, contentsByLogId);
         host = new HostContext(
                 environment, fileTransfers, wal, epochs, seal, metrics, retainedBytes, replicasByGroupId::size);
-        metrics.registerGauges(retainedBytes::get, wal::getSegmentCount, this::countWaitingReplicas, () -> listQuarantinedReplicas().size());
+        metrics.registerGauges(
+                retainedBytes::get,
+                wal::getSegmentCount,
+                this::countWaitingReplicas,
+                () -> listQuarantinedReplicas().size());
         registerHandlers(environment.getTransport());
         fileTransfers.registerSource(
                 DatabaseSelector.OwnerCase.RAFT_GROUP,

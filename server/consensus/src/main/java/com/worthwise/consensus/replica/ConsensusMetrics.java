@@ -31,8 +31,12 @@ public final class ConsensusMetrics {
     }
 
     public void registerGauges(
-            Supplier<Number> retainedBytes, Supplier<Number> segmentCount, Supplier<Number> waitingCount, Supplier<Number> quarantinedCount) {
-registerGauge("replicas.quarantined", "Replicas that are kept until an operator deletes them", quarantinedCount);
+            Supplier<Number> retainedBytes,
+            Supplier<Number> segmentCount,
+            Supplier<Number> waitingCount,
+            Supplier<Number> quarantinedCount) {
+        registerGauge(
+                "replicas.quarantined", "Replicas that are kept until an operator deletes them", quarantinedCount);
         registerGauge("retained.bytes", "Bytes of log entries on the heap", retainedBytes);
         registerGauge("wal.segments", "Segments of the WAL", segmentCount);
         registerGauge("replicas.waiting", "Replicas that are not serving", waitingCount);
