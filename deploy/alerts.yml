@@ -70,6 +70,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The embedder of {{ $labels.pool }} refuses the key, the model or the dimensions" }
+      - alert: WorthwiseEmbedderModelMismatch
+        expr: max by (pool) (max_over_time(worthwise_embedder_model_mismatch[1m])) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The model or prefix that embeds {{ $labels.pool }} is not that of the stored vectors" }
       - alert: WorthwiseEmbedderFailing
         expr: >-
           sum by (pool) (rate(worthwise_embedder_failures_total{kind="retryable"}[5m]))

@@ -95,6 +95,16 @@ final class VerificationOperation extends SweepOperation {
 
     @Override
     void finishSweep() {
+        for (TrackedNode node : cluster.registry().getNodes()) {
+            String cause = node.traffic.getModelMismatch();
+            if (!cause.isEmpty()
+                    && cluster.registry()
+                            .getHealth(node.descriptor.getAddress())
+                            .isUp()) {
+                finishOperation(OperationStatus.State.FAILED, node.descriptor.getName() + " reports a " + cause);
+                return;
+            }
+        }
         VerificationCounts counts = record.getStatus().getVerification();
         long differenceCount = counts.getMissingCount() + counts.getOrphanedCount() + counts.getMismatchedCount();
         finishOperation(

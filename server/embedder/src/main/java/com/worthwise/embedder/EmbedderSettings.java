@@ -65,6 +65,21 @@ public final class EmbedderSettings {
     public static final Setting<String> QUERY_PREFIX = Setting.ofString(
             "embedder.query_prefix", "", "Text put before each query, such as \"query:\". A space follows it.");
 
+    public static final Setting<Duration> QUERY_CHECK_INTERVAL = Setting.ofDuration(
+            "embedder.query_check_interval",
+            "250ms",
+            "Time after a passed check of the model for which a gateway embeds queries without another. 0s: check every request.");
+    public static final Setting<Duration> IDLE_CHECK_INTERVAL = Setting.ofDuration(
+            "embedder.idle_check_interval",
+            "30s",
+            "Interval at which a node without requests checks the model. 0s: never, and no stored chunk is embedded again each hour, so that the server can unload the model.");
+    public static final Setting<Integer> MIN_MODEL_SIMILARITY_PERCENT = Setting.ofInteger(
+            "embedder.min_model_similarity_percent",
+            97,
+            0,
+            99,
+            "Cosine similarity between a new and a stored vector of one text below which the model counts as changed. 0: accept any model.");
+
     public static final List<Setting<?>> ALL = List.of(
             DOCUMENT_URL,
             QUERY_URL,
@@ -78,6 +93,9 @@ public final class EmbedderSettings {
             MAX_BATCH_BYTES,
             DOCUMENT_TIMEOUT,
             QUERY_TIMEOUT,
+            QUERY_CHECK_INTERVAL,
+            IDLE_CHECK_INTERVAL,
+            MIN_MODEL_SIMILARITY_PERCENT,
             DOCUMENT_PREFIX,
             QUERY_PREFIX);
 

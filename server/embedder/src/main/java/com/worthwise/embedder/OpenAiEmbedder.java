@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * methods throw {@link IllegalArgumentException} if no URL is set or the key file is unusable.
  */
 public final class OpenAiEmbedder implements Embedder {
+    /** The number of inputs at the end of a request that only check the server. */
+    public static final String CHECK_INPUTS_HEADER = "x-worthwise-check-inputs";
+
     private static final Duration MODEL_LOAD_TIMEOUT = Duration.ofMinutes(5);
 
     private final AtomicBoolean hasLoadRequest = new AtomicBoolean();
@@ -125,6 +128,9 @@ public final class OpenAiEmbedder implements Embedder {
             throw new IllegalArgumentException("inputCount=" + inputCount + " is outside 1.." + maxBatchInputs);
         }
         HttpHeaders headers = new DefaultHttpHeaders().add("content-type", "application/json");
+        if (!checkInputs.isEmpty()) {
+            headers.addInt(CHECK_INPUTS_HEADER, checkInputs.size());
+        }
         if (apiKey != null) {
             headers.add(apiKeyHeader, apiKeyHeader.equals("authorization") ? "Bearer " + apiKey : apiKey);
         }

@@ -3,7 +3,6 @@ package com.worthwise.node;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.SeedHistory;
-import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.NodeDescriptor;
@@ -21,7 +20,6 @@ import com.worthwise.store.StoreFactory;
 import com.worthwise.store.StoreService;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
-import com.worthwise.vector.VectorStoreFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +36,7 @@ public final class Node {
     private final @Nullable GatewayService gateway;
     private final NodeEraser eraser;
     private final LogStallMonitor stallMonitor;
+    private final NodeEmbedders embedders;
     private volatile long startMillis;
     private volatile boolean started;
     private volatile boolean stopping;
@@ -59,6 +58,7 @@ public final class Node {
 
         directory = new DirectoryCache(context);
         stallMonitor = new LogStallMonitor(context);
+        embedders = new NodeEmbedders(context);
         List<Role> roles = descriptor.getRolesList();
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
@@ -74,13 +74,13 @@ public final class Node {
             stores.add(new MetadataStoreFactory());
         }
         if (roles.contains(Role.VECTOR)) {
-            stores.add(new VectorStoreFactory(context, OpenAiEmbedder.forDocuments(environment)));
+            stores.add(embedders.createVectorStore());
         }
         if (!stores.isEmpty()) {
             services.add(new StoreService(context, stores));
         }
         gateway = roles.contains(Role.GATEWAY)
-                ? new GatewayService(context, directory, OpenAiEmbedder.forQueries(environment), administratorKey)
+                ? new GatewayService(context, directory, embedders.createQueryEmbedder(), administratorKey)
                 : null;
         if (gateway != null) {
             services.add(gateway);
@@ -103,7 +103,9 @@ public final class Node {
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */
     public void start() {
         directory.start();
+        embedders.loadModelRecord();
         services.forEach(RoleService::start);
+        embedders.startChecks();
         eraser.start();
         if (gateway != null) {
             stallMonitor.start();

@@ -83,7 +83,7 @@ final class TrafficReporter implements ControllerLink.Participant {
         if (sampleMillis.isEmpty() || nowMillis - sampleMillis.getLast() >= SAMPLE_INTERVAL_MILLIS) {
             traffic = sampleTraffic(Math.max(1, nowMillis - addSample(sampleMillis, nowMillis)) / 1e3);
         }
-        heartbeat.setTraffic(traffic);
+        heartbeat.mergeTraffic(traffic);
     }
 
     private NodeTraffic sampleTraffic(double windowSeconds) {

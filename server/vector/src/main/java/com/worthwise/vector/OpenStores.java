@@ -2,7 +2,10 @@ package com.worthwise.vector;
 
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The open vector replicas of a node, which share its memory for pending chunks equally. Thread-safe. */
@@ -23,6 +26,11 @@ final class OpenStores {
 
     void removeStore(long replicaId, VectorStore store) {
         storesByReplicaId.remove(replicaId, store);
+    }
+
+    /** Returns the IDs in ascending order, in a new list. */
+    List<Long> listReplicaIds() {
+        return new ArrayList<>(new TreeSet<>(storesByReplicaId.keySet()));
     }
 
     /** Returns the store of {@code replicaId}, or throws UNAVAILABLE. */

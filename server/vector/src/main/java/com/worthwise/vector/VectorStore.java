@@ -97,6 +97,10 @@ final class VectorStore implements Store, VectorSink {
         indexes.loadLargeWorkspaces();
     }
 
+    ChunkSampler createSampler() {
+        return new ChunkSampler(replica, embedding.codec());
+    }
+
     PullServer getPullServer() {
         return pullServer;
     }

@@ -3,6 +3,7 @@ package com.worthwise.vector;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.embedder.check.StoredSample;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ClusterSettings;
@@ -53,10 +54,14 @@ import com.worthwise.vector.search.BuildQueue;
 import com.worthwise.vector.search.IndexCache;
 import com.worthwise.vector.search.PeerIndexes;
 import com.worthwise.vector.search.SearchContext;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +87,7 @@ public final class VectorStoreFactory implements StoreFactory {
     private final ExtentContext extents;
     private final OpenStores openStores;
     private volatile @Nullable ReadAdmission admission;
+    private volatile Supplier<@Nullable String> modelMismatch = () -> null;
 
     public VectorStoreFactory(NodeContext context, Embedder embedder) {
         environment = context.environment();
@@ -239,7 +245,36 @@ public final class VectorStoreFactory implements StoreFactory {
         return store;
     }
 
+    /** Refuses the vectors of text queries while {@code cause} returns a description of a model mismatch. */
+    public void refuseTextQueriesWhile(Supplier<@Nullable String> cause) {
+        modelMismatch = cause;
+    }
+
+    /** Implements {@link StoredSample.Source} with a random replica that has vectors. */
+    public CompletableFuture<List<StoredSample>> readSamples() {
+        long seed = environment.getClock().getMonotonicNanos();
+        List<Long> replicaIds = openStores.listReplicaIds();
+        Collections.shuffle(replicaIds, new SplittableRandom(seed));
+        CompletableFuture<List<StoredSample>> result = CompletableFuture.completedFuture(List.of());
+        for (long replicaId : replicaIds) {
+            result = result.thenCompose(samples -> samples.isEmpty()
+                    ? Objects.requireNonNull(admission)
+                            .submitPeerRead(
+                                    VectorStore.class,
+                                    replicaId,
+                                    store -> store.createSampler().readSamples(seed))
+                            .thenCompose(Function.identity())
+                    : CompletableFuture.completedFuture(samples));
+        }
+        return result;
+    }
+
     private void validateSearch(SearchVectorsRequest request) {
+        // Only a query that a gateway has embedded names a model.
+        String mismatch = request.getModel().isEmpty() ? null : modelMismatch.get();
+        if (mismatch != null) {
+            throw new RpcException(RpcStatus.REJECTED, mismatch);
+        }
         int candidateCount = request.getCandidateCount();
         if (candidateCount < 0 || candidateCount > MAX_CANDIDATE_COUNT) {
             throw new RpcException(

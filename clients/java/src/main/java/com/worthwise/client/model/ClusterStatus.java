@@ -10,12 +10,14 @@ public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation
         operations = operations == null ? List.of() : operations;
     }
 
+    /** {@code modelMismatch} is null unless the node embeds nothing, because its model is not that of the stored vectors. */
     public record Node(
             String name,
             List<String> roles,
             String state,
             @Nullable String address,
-            List<String> quarantinedReplicas) {
+            List<String> quarantinedReplicas,
+            @Nullable String modelMismatch) {
         public Node {
             quarantinedReplicas = quarantinedReplicas == null ? List.of() : quarantinedReplicas;
         }

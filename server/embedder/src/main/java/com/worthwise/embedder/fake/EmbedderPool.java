@@ -114,7 +114,8 @@ final class EmbedderPool {
             long startNanos = Math.max(busyUntilNanos, head.arrivalNanos());
             long deadlineNanos = head.arrivalNanos() + QUEUE_TIMEOUT.toNanos();
             boolean timesOut = rate != null && (rate == 0 || startNanos > deadlineNanos);
-            double serviceNanos = rate == null ? 0 : head.request().inputs().size() * 1e9 / rate;
+            double serviceNanos =
+                    rate == null ? 0 : head.request().listContentInputs().size() * 1e9 / rate;
             long dueNanos = timesOut ? deadlineNanos : startNanos + (long) Math.min(serviceNanos, 1e15);
             long delayNanos = dueNanos - clock.getMonotonicNanos();
             if (delayNanos > 0) {
@@ -165,7 +166,7 @@ final class EmbedderPool {
             indexes.add(vectors.size());
             vectors.add(FakeEmbedding.embedText(input, 0, input.length, dimensions));
         }
-        for (byte[] input : request.inputs()) {
+        for (byte[] input : request.listContentInputs()) {
             inputCount.increment();
             inputBytes.add(input.length);
         }

@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A validated request of the OpenAI embeddings protocol, with its inputs in UTF-8. */
-record EmbeddingsRequest(String model, List<byte[]> inputs, boolean usesBase64, int dimensions) {
+record EmbeddingsRequest(String model, List<byte[]> inputs, boolean usesBase64, int dimensions, int checkInputCount) {
     private static final int MAX_INPUTS = 2048;
 
     /** Throws {@link IllegalArgumentException} with a message for the client if {@code body} is invalid. */
-    static EmbeddingsRequest fromJson(JsonNode body, int defaultDimensions) {
+    static EmbeddingsRequest fromJson(JsonNode body, int defaultDimensions, int checkInputCount) {
         JsonNode input = body.path("input");
         List<byte[]> inputs = new ArrayList<>();
         for (JsonNode text : input.isArray() ? input : List.of(input)) {
@@ -31,7 +31,17 @@ record EmbeddingsRequest(String model, List<byte[]> inputs, boolean usesBase64, 
         if (dimensions < 1 || dimensions > EmbedderSettings.MAX_DIMENSIONS) {
             throw new IllegalArgumentException("dimensions must be from 1 to " + EmbedderSettings.MAX_DIMENSIONS);
         }
-        return new EmbeddingsRequest(body.path("model").asText("fake"), inputs, format.equals("base64"), dimensions);
+        return new EmbeddingsRequest(
+                body.path("model").asText("fake"),
+                inputs,
+                format.equals("base64"),
+                dimensions,
+                Math.clamp(checkInputCount, 0, inputs.size()));
+    }
+
+    /** Returns the inputs other than those with which nodes check the server. */
+    List<byte[]> listContentInputs() {
+        return inputs.subList(0, inputs.size() - checkInputCount);
     }
 
     long countInputBytes() {

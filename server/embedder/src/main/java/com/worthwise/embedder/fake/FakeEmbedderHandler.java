@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.http.HttpHandler;
@@ -93,7 +94,10 @@ public final class FakeEmbedderHandler implements HttpHandler {
     }
 
     private EmbeddingsRequest parseRequest(HttpRequest request) throws IOException {
-        return EmbeddingsRequest.fromJson(JSON.readTree(request.body()), dimensions);
+        return EmbeddingsRequest.fromJson(
+                JSON.readTree(request.body()),
+                dimensions,
+                request.headers().getInt(OpenAiEmbedder.CHECK_INPUTS_HEADER, 0));
     }
 
     private ObjectNode getStats() {

@@ -76,6 +76,10 @@ final class StatusJson {
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
         json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
         JsonOutput.writeStringsField(json, "quarantined_replicas", status.getQuarantinedReplicasList());
+        String modelMismatch = status.getTraffic().getModelMismatch();
+        if (!modelMismatch.isEmpty()) {
+            json.writeStringField("model_mismatch", modelMismatch);
+        }
         writeTraffic(json, status.getTraffic());
     }
 

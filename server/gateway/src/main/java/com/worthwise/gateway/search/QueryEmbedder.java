@@ -166,6 +166,7 @@ final class QueryEmbedder {
     private void handleFailure(Query query, boolean alone, Throwable failure) {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
+                || exception.getKind() == EmbeddingException.Kind.MODEL_MISMATCH
                 || (query.isExcerptDue() && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
             query.vector.completeExceptionally(query.createError());
             return;

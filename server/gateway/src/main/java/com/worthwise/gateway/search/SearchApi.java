@@ -213,7 +213,7 @@ public final class SearchApi {
             SearchVectorsRequest template = SearchVectorsRequest.newBuilder()
                     .setWorkspaceKey(workspaceKey)
                     .setFilter(query.buildFilter())
-                    .setModel(model)
+                    .setModel(query.getText() == null ? "" : model)
                     .setExact(query.isExact())
                     .setQueryVector(encodeVector(vector))
                     .build();

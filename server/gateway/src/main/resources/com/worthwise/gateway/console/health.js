@@ -39,6 +39,9 @@ export function renderHealth(status) {
   } else if (severities.includes("warning") || status.nodes.some((node) => node.state !== "up")) {
     badges.push(createBadge("warning", "Degraded"));
   }
+  if (status.nodes.some((node) => node.model_mismatch)) {
+    badges.push(createBadge("bad", "Embedder model mismatch"));
+  }
   if (status.nodes.some((node) => node.traffic.embedder_failing)) {
     badges.push(createBadge("bad", "Embedder failing"));
   }

@@ -18,6 +18,7 @@ import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.NodeStoppedError;
 import com.worthwise.simulator.SimulatedDisk;
@@ -64,7 +65,7 @@ public final class SimulatedCluster implements TestCluster {
     private final Set<String> destroyedNames = new HashSet<>();
     private final List<Counter> counters = new ArrayList<>();
     private final List<String> seedAddresses;
-    private final Settings settings;
+    private Settings settings;
     private final SimulatedNode clientNode;
     private final ClusterOperator operator;
     private final int zoneCount;
@@ -145,6 +146,11 @@ public final class SimulatedCluster implements TestCluster {
     /** Lets nodes read their history directories from now on. By default each start has lost it, which is the worst case. */
     public void keepHistories() {
         historiesKept = true;
+    }
+
+    /** Changes a setting for the nodes that start from now on. */
+    public void changeSetting(Setting<?> setting, String value) {
+        settings = settings.with(setting, value);
     }
 
     public ClusterOperator getOperator() {

@@ -57,9 +57,17 @@ public final class StatusCommand extends ClientCommand {
                         .filter(table -> table.size() > 1)
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
+                + formatModelMismatches(status)
                 + (status.isHealthy()
                         ? "Healthy: every node is up and every replica serves."
                         : "Degraded: a node is not up or a replica does not serve.");
+    }
+
+    private static String formatModelMismatches(ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(node -> node.modelMismatch() != null)
+                .map(node -> "Embedding has stopped on " + node.name() + ": " + node.modelMismatch() + "\n")
+                .collect(Collectors.joining());
     }
 
     private static List<String> formatShard(ClusterStatus.Shard shard) {

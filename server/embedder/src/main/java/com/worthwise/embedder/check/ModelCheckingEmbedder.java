@@ -1,0 +1,314 @@
+package com.worthwise.embedder.check;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.EmbeddingResponse;
+import com.worthwise.embedder.OpenAiEmbedder;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.settings.Settings;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns only vectors of the cluster's model, and otherwise fails with {@code MODEL_MISMATCH}. Thread-safe.
+ *
+ * <p>A checked call normally has the reference text as its last input, so the check covers that very response, also
+ * behind a load balancer. {@link ReferenceMode} keeps a server that refuses this text usable. A timer checks an idle
+ * endpoint, embeds a stored chunk again from time to time, and notices when the right model has returned.
+ */
+public final class ModelCheckingEmbedder implements Embedder {
+    /** Its vector is stored in each {@code ModelRecord}, so this text must never change. */
+    static final ByteString REFERENCE_TEXT = ByteString.copyFromUtf8("Seven ferries cross the harbor.");
+
+    private static final Duration TIMER_INTERVAL = Duration.ofSeconds(1);
+    private static final long STORED_CHECK_INTERVAL_MILLIS = 3_600_000;
+    private static final long REFUSED_REFERENCE_RETRY_MILLIS = 10_000;
+
+    /** Every call is checked for this long after a mismatch, because a load balancer may still have both models. */
+    private static final long MISMATCH_PROBATION_MILLIS = 600_000;
+
+    /** How the reference text is sent. Each successful request with it leads to {@code COMBINED}. */
+    private enum ReferenceMode {
+        /** In the request of the caller's texts. */
+        COMBINED,
+        /** In a request of its own, after the caller's has succeeded. A failed combined request leads here. */
+        SEPARATE,
+        /** By the timer only, because it failed after the caller's texts succeeded. Stored chunks replace it. */
+        REFUSED
+    }
+
+    private final NodeEnvironment environment;
+    private final OpenAiEmbedder client;
+    private final ModelRegistry registry;
+    private final CheckRequests requests;
+    private final ModelVerifier verifier;
+    private final boolean embedsDocuments;
+    private final long callCheckIntervalMillis;
+    private final long idleCheckIntervalMillis;
+
+    private volatile StoredSample.Source sampleSource = StoredSample.Source.NONE;
+    private volatile ReferenceMode mode = ReferenceMode.COMBINED;
+    private volatile long lastCheckMillis;
+    private volatile long uncheckedUntilMillis = Long.MIN_VALUE;
+    private volatile long probationEndMillis = Long.MIN_VALUE;
+
+    /** The {@code model} of the latest response in mode {@code REFUSED} decided the mismatch, so only a call can end it. */
+    private volatile boolean decidedByName;
+
+    // Confined to the timer.
+    private long lastStoredCheckMillis;
+
+    private ModelCheckingEmbedder(
+            NodeEnvironment environment, OpenAiEmbedder client, ModelRegistry registry, boolean embedsDocuments) {
+        this.environment = environment;
+        this.client = client;
+        this.registry = registry;
+        this.embedsDocuments = embedsDocuments;
+        Settings settings = environment.getSettings();
+        String pool = embedsDocuments ? "documents" : "queries";
+        requests = new CheckRequests(client, environment.getTimer(), environment.getClock());
+        verifier = new ModelVerifier(registry, requests, pool, settings);
+        callCheckIntervalMillis = embedsDocuments
+                ? 0
+                : settings.get(EmbedderSettings.QUERY_CHECK_INTERVAL).toMillis();
+        idleCheckIntervalMillis =
+                settings.get(EmbedderSettings.IDLE_CHECK_INTERVAL).toMillis();
+        lastCheckMillis = getNowMillis();
+        lastStoredCheckMillis = lastCheckMillis;
+        Gauge.builder("worthwise.embedder.model.mismatch", () -> verifier.findMismatch() == null ? 0 : 1)
+                .description("1 while the embedder's model or a prefix is not that of the stored vectors")
+                .tag("pool", pool)
+                .register(environment.getMeterRegistry());
+    }
+
+    /** Checks every call. The first one of a new cluster records the model. */
+    public static ModelCheckingEmbedder forDocuments(NodeEnvironment environment, ModelRegistry registry) {
+        return new ModelCheckingEmbedder(environment, OpenAiEmbedder.forDocuments(environment), registry, true);
+    }
+
+    /** Checks a call unless another has passed within {@code embedder.query_check_interval} under the same name. */
+    public static ModelCheckingEmbedder forQueries(NodeEnvironment environment, ModelRegistry registry) {
+        return new ModelCheckingEmbedder(environment, OpenAiEmbedder.forQueries(environment), registry, false);
+    }
+
+    /** Sets the node's stored chunks. Call it before the first call. */
+    public void setSampleSource(StoredSample.Source source) {
+        sampleSource = source;
+    }
+
+    /** Starts the checks that need no call. */
+    public void start() {
+        environment.getTimer().execute(this::checkPeriodically);
+    }
+
+    /** Returns the cause for which calls fail with {@code MODEL_MISMATCH}, or null. */
+    public @Nullable String findMismatch() {
+        return verifier.findMismatch();
+    }
+
+    /** The same if stored chunks showed it. Gateways cannot see such a mismatch, so the store must refuse their queries. */
+    public @Nullable String findStoredMismatch() {
+        return verifier.findStoredMismatch();
+    }
+
+    CheckRequests getCheckRequests() {
+        return requests;
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        String cause = decidedByName ? verifier.findSettingMismatch() : verifier.findMismatch();
+        if (cause != null) {
+            return CompletableFuture.failedFuture(createMismatchFailure(cause));
+        }
+        boolean hasRecord = registry.findRecord() != null;
+        if (!hasRecord && !embedsDocuments) {
+            return client.embedTexts(texts);
+        }
+        boolean checkDue =
+                embedsDocuments || getNowMillis() >= uncheckedUntilMillis || getNowMillis() < probationEndMillis;
+        return checkDue && hasRecord && mode == ReferenceMode.COMBINED && texts.size() < client.getMaxBatchInputs()
+                ? embedWithReference(texts)
+                : embedThenCheck(texts, checkDue);
+    }
+
+    @Override
+    public String getModel() {
+        return client.getModel();
+    }
+
+    @Override
+    public int getDimensions() {
+        return client.getDimensions();
+    }
+
+    @Override
+    public int getMaxBatchInputs() {
+        return Math.max(1, client.getMaxBatchInputs() - 1);
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return client.getMaxBatchBytes() - REFERENCE_TEXT.size();
+    }
+
+    private CompletableFuture<List<float[]>> embedWithReference(List<ByteString> texts) {
+        return client.embedInputs(texts, List.of(REFERENCE_TEXT))
+                .handle((response, failure) -> {
+                    if (failure == null) {
+                        acceptReference(response);
+                        return CompletableFuture.completedFuture(
+                                releaseVectors(response.vectors().subList(0, texts.size())));
+                    }
+                    if (mode == ReferenceMode.COMBINED) {
+                        mode = ReferenceMode.SEPARATE;
+                    }
+                    // The caller would blame its only text for a failure that the reference text may have caused.
+                    return texts.size() == 1
+                                    && failure instanceof EmbeddingException exception
+                                    && exception.getKind().dependsOnInput()
+                                    && exception.getRetryDelay() == null
+                            ? embedThenCheck(texts, true)
+                            : CompletableFuture.<List<float[]>>failedFuture(failure);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<List<float[]>> embedThenCheck(List<ByteString> texts, boolean checkDue) {
+        return client.embedInputs(texts, List.of())
+                .thenCompose(response -> checkDue || !verifier.isVerifiedName(response.model())
+                        ? checkAfterCall(response.model()).thenApply(_ -> releaseVectors(response.vectors()))
+                        : CompletableFuture.completedFuture(releaseVectors(response.vectors())));
+    }
+
+    private List<float[]> releaseVectors(List<float[]> vectors) {
+        String cause = verifier.findMismatch();
+        if (cause != null) {
+            throw createMismatchFailure(cause);
+        }
+        return vectors;
+    }
+
+    private EmbeddingException createMismatchFailure(String cause) {
+        probationEndMillis = getNowMillis() + MISMATCH_PROBATION_MILLIS;
+        return new EmbeddingException(EmbeddingException.Kind.MODEL_MISMATCH, cause);
+    }
+
+    /** Checks the endpoint after a response that named {@code servedModel}. No failure of it blames the caller's texts. */
+    private CompletableFuture<Void> checkAfterCall(String servedModel) {
+        CompletableFuture<Optional<EmbeddingResponse>> reference = mode == ReferenceMode.REFUSED
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : requests.embedInput(REFERENCE_TEXT).handle((response, _) -> Optional.ofNullable(response));
+        return reference
+                .thenCompose(response ->
+                        response.isPresent() ? checkWithReference(response.get()) : checkWithoutReference(servedModel))
+                .exceptionallyCompose(failure -> {
+                    Throwable cause = Futures.unwrapFailure(failure);
+                    return CompletableFuture.failedFuture(
+                            cause instanceof EmbeddingException exception
+                                            && exception.getKind() == EmbeddingException.Kind.MODEL_MISMATCH
+                                    ? exception
+                                    : new EmbeddingException(
+                                            EmbeddingException.Kind.RETRYABLE,
+                                            "cannot compare the embedder with a stored chunk: " + cause.getMessage()));
+                });
+    }
+
+    private CompletableFuture<Void> checkWithReference(EmbeddingResponse reference) {
+        CompletableFuture<?> recorded =
+                registry.findRecord() == null ? recordModel(reference) : CompletableFuture.completedFuture(true);
+        return recorded.thenRun(() -> acceptReference(reference));
+    }
+
+    /** Vectors that are older than any record must come from this model, or it is not recorded. */
+    private CompletableFuture<?> recordModel(EmbeddingResponse reference) {
+        return sampleSource
+                .readSamples()
+                .thenCompose(samples -> samples.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : registry.refreshRecord()
+                                .thenCompose(_ -> registry.findRecord() == null
+                                        ? verifier.compareSamples(samples)
+                                        : CompletableFuture.allOf()))
+                .thenCompose(_ -> registry.proposeRecord(
+                        reference.model(), releaseVectors(reference.vectors()).getLast()));
+    }
+
+    private CompletableFuture<Void> checkWithoutReference(String servedModel) {
+        mode = ReferenceMode.REFUSED;
+        return sampleSource.readSamples().thenCompose(samples -> {
+            if (!samples.isEmpty() && !decidedByName) {
+                return verifier.compareSamples(samples);
+            }
+            // An equal name does not overrule a vector that differed.
+            if (decidedByName || verifier.findMismatch() == null) {
+                verifier.compareName(servedModel);
+                decidedByName = verifier.findMismatch() != null;
+            }
+            return CompletableFuture.allOf();
+        });
+    }
+
+    /** Throws {@code MODEL_MISMATCH} by this response alone, because a concurrent one may have come from another server. */
+    private void acceptReference(EmbeddingResponse response) {
+        mode = ReferenceMode.COMBINED;
+        decidedByName = false;
+        lastCheckMillis = getNowMillis();
+        String cause = verifier.compareReference(response);
+        if (cause != null) {
+            throw createMismatchFailure(cause);
+        }
+        uncheckedUntilMillis = getNowMillis() + callCheckIntervalMillis;
+    }
+
+    /** A failure is ignored here: the verifier has recorded a mismatch, and calls report any other. */
+    private void checkPeriodically() {
+        verifier.logTransition();
+        CompletableFuture.allOf(checkReferenceIfDue(), checkStoredChunksIfDue())
+                .whenComplete((_, _) -> environment.getTimer().schedule(TIMER_INTERVAL, this::checkPeriodically));
+    }
+
+    private CompletableFuture<?> checkReferenceIfDue() {
+        if (registry.findRecord() == null) {
+            // A cluster without vectors records no model, so that its operator can still choose another.
+            return sampleSource
+                    .readSamples()
+                    .thenCompose(samples -> samples.isEmpty() ? CompletableFuture.allOf() : checkReference());
+        }
+        long intervalMillis = mode == ReferenceMode.REFUSED ? REFUSED_REFERENCE_RETRY_MILLIS : idleCheckIntervalMillis;
+        boolean due = verifier.findMismatch() != null
+                || (intervalMillis > 0 && getNowMillis() - lastCheckMillis >= intervalMillis);
+        return due && verifier.findSettingMismatch() == null
+                ? checkReference()
+                : CompletableFuture.completedFuture(true);
+    }
+
+    private CompletableFuture<Void> checkReference() {
+        lastCheckMillis = getNowMillis();
+        return client.embedInputs(List.of(), List.of(REFERENCE_TEXT)).thenCompose(this::checkWithReference);
+    }
+
+    /** A caching proxy answers the reference text without its server, but is unlikely to have an old chunk. */
+    private CompletableFuture<?> checkStoredChunksIfDue() {
+        boolean due = verifier.findStoredMismatch() != null
+                || (idleCheckIntervalMillis > 0
+                        && getNowMillis() - lastStoredCheckMillis >= STORED_CHECK_INTERVAL_MILLIS);
+        if (!due) {
+            return CompletableFuture.completedFuture(true);
+        }
+        lastStoredCheckMillis = getNowMillis();
+        return sampleSource.readSamples().thenCompose(verifier::compareSamples);
+    }
+
+    private long getNowMillis() {
+        return environment.getClock().getMonotonicMillis();
+    }
+}

@@ -1,0 +1,67 @@
+package com.worthwise.embedder.check;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbeddingException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fails with {@code INPUT_TOO_LONG} where the server would silently ignore the end of a text, so that the caller divides
+ * it. The limit is measured after the server has accepted a text of a new size, and before that text's vector is
+ * returned. Thread-safe.
+ */
+public final class TruncationCheckingEmbedder implements Embedder {
+    private final Embedder delegate;
+    private final InputLimit tokenLimit;
+    private final InputLimit byteLimit;
+
+    public TruncationCheckingEmbedder(ModelCheckingEmbedder delegate) {
+        this.delegate = delegate;
+        tokenLimit = new InputLimit(InputLimit.Unit.TOKENS, delegate.getCheckRequests());
+        byteLimit = new InputLimit(InputLimit.Unit.BYTES, delegate.getCheckRequests());
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        if (texts.stream().anyMatch(this::exceedsInputLimit)) {
+            return createLengthFailure();
+        }
+        return delegate.embedTexts(texts)
+                .thenCompose(vectors -> CompletableFuture.allOf(
+                                tokenLimit.measureFor(texts), byteLimit.measureFor(texts))
+                        .thenCompose(_ -> texts.stream().anyMatch(this::exceedsInputLimit)
+                                ? createLengthFailure()
+                                : CompletableFuture.completedFuture(vectors)));
+    }
+
+    @Override
+    public boolean exceedsInputLimit(ByteString text) {
+        return byteLimit.isExceededBy(text) || tokenLimit.isExceededBy(text);
+    }
+
+    @Override
+    public String getModel() {
+        return delegate.getModel();
+    }
+
+    @Override
+    public int getDimensions() {
+        return delegate.getDimensions();
+    }
+
+    @Override
+    public int getMaxBatchInputs() {
+        return delegate.getMaxBatchInputs();
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return delegate.getMaxBatchBytes();
+    }
+
+    private static CompletableFuture<List<float[]>> createLengthFailure() {
+        return CompletableFuture.failedFuture(new EmbeddingException(
+                EmbeddingException.Kind.INPUT_TOO_LONG, "an input is longer than the embedder reads"));
+    }
+}

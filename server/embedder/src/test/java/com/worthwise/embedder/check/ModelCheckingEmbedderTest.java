@@ -1,0 +1,187 @@
+package com.worthwise.embedder.check;
+
+import static com.worthwise.embedder.EmbeddingException.Kind.MODEL_MISMATCH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.protocol.message.ModelRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ModelCheckingEmbedderTest {
+    private static final String TEXT = "quarterly budget";
+
+    private final TestServer server = new TestServer();
+
+    @ParameterizedTest
+    @CsvSource({"first,32", "second,32", "first,1"})
+    void refusesTheFirstVectorOfAnotherModelAndResumes(String newName, String maxBatchInputs) {
+        server.settings = server.settings.with(EmbedderSettings.MAX_BATCH_INPUTS, maxBatchInputs);
+        ModelCheckingEmbedder embedder = recordModel();
+        server.modelName = newName;
+        server.rotation = () -> 1;
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isEqualTo(MODEL_MISMATCH);
+        assertThat(embedder.findMismatch()).contains("servedModel=\"" + newName + "\" recordedModel=\"first\"");
+
+        server.rotation = () -> 0;
+        server.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+    }
+
+    @Test
+    void returnsNoWrongVectorFromALoadBalancerWithBothModels() {
+        ModelCheckingEmbedder embedder = recordModel();
+        RandomGenerator random = new SplittableRandom(1);
+        server.rotation = () -> random.nextInt(2);
+        List<float[]> vectors = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            embedder.embedTexts(List.of(ByteString.copyFromUtf8(TEXT))).thenAccept(vectors::addAll);
+            server.simulation.runFor(Duration.ofMillis(index % 4 == 0 ? 1000 : 0));
+        }
+
+        assertThat(vectors)
+                .hasSizeBetween(10, 150)
+                .allSatisfy(vector -> assertThat(vector).containsExactly(computeVector(TEXT), within(1e-6f)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first,0.14", "alias,0.07"})
+    void toleratesNumericNoiseAndAnotherName(String newName, double noiseNorm) {
+        server.noiseNorm = noiseNorm;
+        ModelCheckingEmbedder embedder = recordModel();
+        server.modelName = newName;
+
+        for (int index = 0; index < 100; index++) {
+            assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+        }
+    }
+
+    @Test
+    void checksQueriesAfterTheIntervalOrUnderAnotherName() {
+        recordModel();
+        ModelCheckingEmbedder queries = server.startNode(ModelCheckingEmbedder::forQueries);
+        server.requests.clear();
+        server.embedText(queries, TEXT);
+        server.embedText(queries, TEXT);
+        server.simulation.runFor(Duration.ofMillis(250));
+        server.embedText(queries, TEXT);
+        assertThat(server.requests).extracting(List::size).containsExactly(2, 1, 2);
+
+        server.modelName = "second";
+        server.rotation = () -> 1;
+        assertThat(server.findFailureKind(queries, TEXT)).isEqualTo(MODEL_MISMATCH);
+    }
+
+    @Test
+    void checksWithoutTheControllerAndRestoresItsLostRecord() {
+        recordModel();
+        ModelRecord expected = server.controllerRecord;
+        server.controllerDown = true;
+        server.controllerRecord = null;
+        server.rotation = () -> 1;
+
+        assertThat(server.findFailureKind(server.startNode(ModelCheckingEmbedder::forDocuments), TEXT))
+                .isEqualTo(MODEL_MISMATCH);
+        server.controllerDown = false;
+        server.simulation.runFor(Duration.ofMinutes(2));
+        assertThat(server.controllerRecord).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 403, 429, 500, 503})
+    void comparesStoredChunksIfTheServerRefusesTheReferenceText(int status) {
+        ModelCheckingEmbedder embedder = recordModel();
+        addStoredChunk(embedder);
+        server.refusal = ModelCheckingEmbedder.REFERENCE_TEXT.toStringUtf8()::equals;
+        server.refusalStatus = status;
+        server.findFailureKind(embedder, TEXT);
+
+        for (int index = 0; index < 30; index++) {
+            assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+            server.simulation.runFor(Duration.ofSeconds(1));
+        }
+        server.rotation = () -> 1;
+        assertThat(server.findFailureKind(embedder, TEXT)).isEqualTo(MODEL_MISMATCH);
+        server.rotation = () -> 0;
+        server.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+    }
+
+    @Test
+    void comparesNamesIfNoVectorCanBeCompared() {
+        recordModel();
+        server.refusal = ModelCheckingEmbedder.REFERENCE_TEXT.toStringUtf8()::equals;
+        ModelCheckingEmbedder queries = server.startNode(ModelCheckingEmbedder::forQueries);
+
+        assertThat(server.findFailureKind(queries, TEXT)).isNull();
+        server.modelName = "second";
+        assertThat(server.findFailureKind(queries, TEXT)).isEqualTo(MODEL_MISMATCH);
+        server.modelName = "first";
+        assertThat(server.findFailureKind(queries, TEXT)).isNull();
+    }
+
+    @Test
+    void recordsNoModelThatDiffersFromTheVectorsOfAnEarlierRelease() {
+        server.rotation = () -> 1;
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        addStoredChunk(embedder);
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isEqualTo(MODEL_MISMATCH);
+        assertThat(embedder.findStoredMismatch()).contains("a stored chunk");
+        assertThat(server.controllerRecord).isNull();
+
+        server.rotation = () -> 0;
+        server.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(embedder.findMismatch()).isNull();
+        assertThat(server.controllerRecord).isNotNull();
+    }
+
+    @Test
+    void embedsAStoredChunkAgainEachHour() {
+        addStoredChunk(recordModel());
+        server.simulation.runFor(Duration.ofMinutes(150));
+
+        assertThat(server.requests).filteredOn(List.of("stored chunk")::equals).hasSize(2);
+    }
+
+    @Test
+    void sendsNothingForAClusterWithoutVectors() {
+        server.startNode(ModelCheckingEmbedder::forDocuments);
+        server.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(server.requests).isEmpty();
+    }
+
+    private ModelCheckingEmbedder recordModel() {
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        server.embedText(embedder, TEXT);
+        return embedder;
+    }
+
+    private static void addStoredChunk(ModelCheckingEmbedder embedder) {
+        float[] stored = computeVector("stored chunk");
+        StoredSample sample = new StoredSample(
+                ByteString.copyFromUtf8("stored chunk"),
+                vector -> IntStream.range(0, stored.length)
+                        .mapToDouble(index -> stored[index] * vector[index])
+                        .sum());
+        embedder.setSampleSource(() -> CompletableFuture.completedFuture(List.of(sample)));
+    }
+
+    private static float[] computeVector(String text) {
+        return FakeEmbedding.embedText(text, TestServer.DIMENSIONS);
+    }
+}

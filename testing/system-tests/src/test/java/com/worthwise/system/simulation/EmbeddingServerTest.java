@@ -1,0 +1,157 @@
+package com.worthwise.system.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.worthwise.client.Json;
+import com.worthwise.client.model.Operation;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.embedder.fake.FakeEmbedderHandler;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.history.ApiConnection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What clients see when the embedding server changes its model or truncates its inputs, or a prefix changes. */
+class EmbeddingServerTest {
+    private static final int WORKSPACE_COUNT = 8;
+
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(1, SimulatedCluster.SEPARATE_ROLES, Map.of("embedder.dimensions", "768"));
+    private final ClusterOperator operator = cluster.getOperator();
+
+    @Test
+    void changedModelStopsEmbeddingAndTextQueriesUntilItReturns() {
+        long version = putPage("first", "budget review");
+        assertThat(getBestScore("first", "budget review", version)).isGreaterThan(0.98);
+        transformInputs(input -> new StringBuilder(input).reverse().toString());
+        // Some of these workspaces are in shards, and on a node, without any vector.
+        List<Long> versions = IntStream.range(0, WORKSPACE_COUNT)
+                .mapToObj(index -> putPage("w" + index, "holiday calendar"))
+                .toList();
+        cluster.waitFor(Duration.ofMinutes(3));
+
+        assertMismatchIsReported("does not run the model of the stored vectors");
+
+        transformInputs(UnaryOperator.identity());
+        cluster.waitFor(Duration.ofSeconds(3));
+        for (int index = 0; index < WORKSPACE_COUNT; index++) {
+            assertThat(getBestScore("w" + index, "holiday calendar", versions.get(index)))
+                    .isGreaterThan(0.98);
+        }
+        assertThat(runVerification().isSucceeded()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void changedPrefixStopsEmbeddingAndTextQueriesUntilItIsRestored(boolean ofDocuments) {
+        Setting<String> prefix = ofDocuments ? EmbedderSettings.DOCUMENT_PREFIX : EmbedderSettings.QUERY_PREFIX;
+        getBestScore("first", "budget review", putPage("first", "budget review"));
+        restartWithSetting(prefix, "passage:");
+        long version = putPage("second", "holiday calendar");
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        assertMismatchIsReported(prefix.key() + " is \"passage:\"");
+
+        restartWithSetting(prefix, "");
+        assertThat(getBestScore("second", "holiday calendar", version)).isGreaterThan(0.98);
+    }
+
+    @Test
+    void endOfAChunkIsSearchableAlthoughTheServerTruncates() {
+        transformInputs(input -> input.substring(0, Math.min(input.length(), 500)));
+        long version = putPage("first", "|-|-|-|\n".repeat(80) + "escalate unanswered alerts");
+
+        // The last of four parts gives a score of at least 0.32, and an unrelated vector one of 0 ± 0.04.
+        assertThat(getBestScore("first", "escalate unanswered alerts", version)).isGreaterThan(0.25);
+    }
+
+    private void assertMismatchIsReported(String expectedCause) {
+        for (String mode : List.of("vector", "hybrid")) {
+            ApiConnection.Reply reply = sendSearch("first", Map.of("query", "budget", "mode", mode));
+            assertThat(reply.status()).isEqualTo(503);
+            assertThat(reply.parseTree().path("detail").asText()).contains(expectedCause);
+        }
+        for (Map<String, ?> body : List.of(
+                Map.of("query", "budget", "mode", "keyword"),
+                Map.of("vector", FakeEmbedding.embedText("budget", cluster.getDimensions())))) {
+            assertThat(sendSearch("first", body).parseTree().path("hits")).hasSize(1);
+        }
+        assertThat(operator.waitUntilHealthy().nodes())
+                .filteredOn(node -> node.roles().contains("vector"))
+                .hasSize(2)
+                .allSatisfy(node -> assertThat(node.modelMismatch()).contains(expectedCause));
+        assertThat(cluster.findProcess("vector-1")
+                        .getMeterRegistry()
+                        .get("worthwise.embedder.model.mismatch")
+                        .gauge()
+                        .value())
+                .isEqualTo(1);
+        Operation verification = runVerification();
+        assertThat(verification.isSucceeded()).isFalse();
+        assertThat(verification.detail()).contains(expectedCause);
+    }
+
+    private void restartWithSetting(Setting<String> setting, String value) {
+        List<String> names = List.of("vector-1", "vector-2", "gateway-1", "gateway-2");
+        cluster.changeSetting(setting, value);
+        cluster.stopNodes(names);
+        names.forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(5));
+        operator.waitUntilHealthy();
+    }
+
+    /** The response's {@code model} stays the same. */
+    private void transformInputs(UnaryOperator<String> transformation) {
+        SimulatedNode server = cluster.getEmbedderNode();
+        HttpHandler fake =
+                new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), cluster.getDimensions());
+        server.setHttpHandler(request -> {
+            try {
+                ObjectNode body = (ObjectNode) Json.MAPPER.readTree(request.body());
+                JsonNode inputs = body.get("input");
+                inputs.valueStream().map(JsonNode::asText).map(transformation).forEach(body.putArray("input")::add);
+                return fake.handleRequest(new HttpRequest(
+                        request.method(), request.uri(), request.headers(), Json.MAPPER.writeValueAsBytes(body)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private Operation runVerification() {
+        return operator.waitForOperation(operator.startOperation("verifications", Map.of()), Duration.ofMinutes(1));
+    }
+
+    private long putPage(String workspaceId, String text) {
+        return operator.sendRequest("PUT", "/v1/workspaces/" + workspaceId + "/documents/page", Map.of("text", text))
+                .parseTree()
+                .required("version")
+                .asLong();
+    }
+
+    private double getBestScore(String workspaceId, String query, long minVersion) {
+        return sendSearch(workspaceId, Map.of("query", query, "min_version", minVersion, "timeout_ms", 20_000))
+                .parseTree()
+                .requiredAt("/hits/0/score")
+                .asDouble();
+    }
+
+    private ApiConnection.Reply sendSearch(String workspaceId, Map<String, ?> body) {
+        return operator.sendRequest("POST", "/v1/workspaces/" + workspaceId + "/search", body);
+    }
+}
