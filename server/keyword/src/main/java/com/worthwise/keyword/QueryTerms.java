@@ -24,12 +24,13 @@ public final class QueryTerms {
         }
     }
 
-    /** Drops English stop words, unless {@code query} has nothing else. */
+    /** Drops English stop words, unless they are {@link StopWordNames} or {@code query} has nothing else. */
     public static QueryTerms analyzeQuery(ByteString query) {
         List<byte[]> terms = TextAnalyzer.listTerms(query.toByteArray(), WordAnalyzer.FOR_QUERIES);
-        if (terms.isEmpty()) {
-            terms = TextAnalyzer.listTerms(query.toByteArray(), WordAnalyzer.FOR_STOP_WORD_QUERIES);
-        }
+        ByteString keptStopWords = terms.isEmpty()
+                ? query
+                : ByteString.copyFromUtf8(String.join(" ", StopWordNames.findNames(query.toStringUtf8())));
+        terms.addAll(TextAnalyzer.listTerms(keptStopWords.toByteArray(), WordAnalyzer.FOR_STOP_WORD_QUERIES));
         return new QueryTerms(terms.stream()
                 .map(ByteString::copyFrom)
                 .distinct()

@@ -1,5 +1,8 @@
 package com.worthwise.keyword;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.EncodedData;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,6 +35,9 @@ final class TextAnalyzer {
     private static final byte SEPARATOR = 0;
     private static final byte CONNECTOR = 1;
     private static final byte WORD_PART = 2;
+    /** Can end a word, as in C++, but cannot start one. */
+    private static final byte SIGN = 3;
+
     private static final byte[] BYTE_CLASSES = classifyBytes();
 
     interface TermVisitor {
@@ -54,13 +60,15 @@ final class TextAnalyzer {
 
     private TextAnalyzer() {}
 
-    /** Visits every occurrence of a term in the text or title of a document, in no particular order. */
-    static void visitTerms(byte[] text, TermVisitor visitor) {
+    /** Visits every occurrence of a term in the text or title of a document, in no particular order. Encoded data has none. */
+    static void visitTerms(byte[] fullText, TermVisitor visitor) {
+        byte[] text = removeEncodedData(fullText);
         visitWords(text, (start, end, _) -> visitCachedTerms(text, start, end, visitor));
     }
 
     /** The same, but passes an empty term in place of one that {@code filter} rejects. */
-    static void visitTerms(byte[] text, PrefixFilter filter, TermVisitor visitor) {
+    static void visitTerms(byte[] fullText, PrefixFilter filter, TermVisitor visitor) {
+        byte[] text = removeEncodedData(fullText);
         visitWords(text, (start, end, plain) -> {
             if (plain && !filter.mayMatchWord(text, start, end)) {
                 visitor.visitTerm(REJECTED_TERM, 0);
@@ -75,6 +83,11 @@ final class TextAnalyzer {
         List<byte[]> terms = new ArrayList<>();
         visitWords(text, (start, end, _) -> terms.addAll(analyzer.listTerms(decodeWord(text, start, end))));
         return terms;
+    }
+
+    private static byte[] removeEncodedData(byte[] text) {
+        ByteString remainder = EncodedData.removeData(UnsafeByteOperations.unsafeWrap(text));
+        return remainder.size() == text.length ? text : remainder.toByteArray();
     }
 
     private static void visitWords(byte[] text, WordVisitor visitor) {
@@ -93,8 +106,18 @@ final class TextAnalyzer {
             while (BYTE_CLASSES[text[end - 1] & 0xFF] == CONNECTOR) {
                 end--;
             }
+            if (hasLeadingPoint(text, start)) {
+                start--;
+            }
             visitor.visitWord(start, end, end == plainEnd && text[start] >= 'A' && end - start <= MAX_PLAIN_WORD_BYTES);
         }
+    }
+
+    /** Returns true for the word of .NET, but not for the method of list().size. */
+    private static boolean hasLeadingPoint(byte[] text, int start) {
+        return start > 0
+                && text[start - 1] == '.'
+                && (start == 1 || text[start - 2] <= ' ' || "([/*\"'`".indexOf(text[start - 2]) >= 0);
     }
 
     /** Tests eight bytes at a time, because a loop over single bytes mispredicts the end of every word. */
@@ -196,8 +219,10 @@ final class TextAnalyzer {
         for (int value = 0; value < classes.length; value++) {
             if (value >= 0x80 || Character.isLetterOrDigit(value)) {
                 classes[value] = WORD_PART;
-            } else if ("-_.'".indexOf(value) >= 0) {
+            } else if ("-_.'`".indexOf(value) >= 0) {
                 classes[value] = CONNECTOR;
+            } else if (value == '+' || value == '#') {
+                classes[value] = SIGN;
             }
         }
         return classes;

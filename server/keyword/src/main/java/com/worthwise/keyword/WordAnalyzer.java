@@ -3,6 +3,7 @@ package com.worthwise.keyword;
 import com.worthwise.protocol.ChunkHash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,14 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.ar.ArabicNormalizationFilter;
 import org.apache.lucene.analysis.cjk.CJKBigramFilter;
 import org.apache.lucene.analysis.el.GreekLowerCaseFilter;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.fa.PersianNormalizationFilter;
+import org.apache.lucene.analysis.in.IndicNormalizationFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -30,7 +34,7 @@ final class WordAnalyzer extends Analyzer {
     static final WordAnalyzer FOR_QUERIES = new WordAnalyzer(false, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET);
     static final WordAnalyzer FOR_STOP_WORD_QUERIES = new WordAnalyzer(false, CharArraySet.EMPTY_SET);
 
-    private static final Pattern CJK_RUN = Pattern.compile("[\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}\\p{IsHangul}ー]+");
+    private static final Pattern CJK_RUN = Pattern.compile(SpellingVariants.CJK_CHARACTER + "+");
     /** Variation selectors and skin tones. */
     private static final Pattern GLYPH_MODIFIER =
             Pattern.compile("[\\x{FE00}-\\x{FE0F}\\x{E0100}-\\x{E01EF}\\p{IsEmoji_Modifier}]");
@@ -64,17 +68,14 @@ final class WordAnalyzer extends Analyzer {
     /** Returns the terms of {@code word} in UTF-8. */
     List<byte[]> listTerms(String word) {
         List<byte[]> terms = new ArrayList<>(1);
-        try (TokenStream stream = tokenStream("", normalizeWord(word))) {
+        String folded = (isAscii(word) ? word : SpellingVariants.foldVariants(word)).replace('`', '\'');
+        String text =
+                SignedNames.extractNames(folded, name -> terms.add(limitTerm(name.getBytes(StandardCharsets.UTF_8))));
+        try (TokenStream stream = tokenStream("", normalizeWord(text))) {
             TermToBytesRefAttribute attribute = stream.getAttribute(TermToBytesRefAttribute.class);
             stream.reset();
             while (stream.incrementToken()) {
-                byte[] term = BytesRef.deepCopyOf(attribute.getBytesRef()).bytes;
-                terms.add(
-                        term.length <= MAX_TERM_BYTES
-                                ? term
-                                : ChunkHash.hashText(term, 0, term.length)
-                                        .toBytes()
-                                        .toByteArray());
+                terms.add(limitTerm(BytesRef.deepCopyOf(attribute.getBytesRef()).bytes));
             }
             stream.end();
         } catch (IOException e) {
@@ -91,11 +92,19 @@ final class WordAnalyzer extends Analyzer {
                 tokenizer,
                 CJKBigramFilter.HAN | CJKBigramFilter.HIRAGANA | CJKBigramFilter.KATAKANA | CJKBigramFilter.HANGUL,
                 emitsUnigrams);
-        stream = new IdentifierFilter(new EnglishPossessiveFilter(stream), emitsUnigrams);
+        stream = new IdentifierFilter(new EnglishPossessiveFilter(new IndicNormalizationFilter(stream)), emitsUnigrams);
         // The Greek filter lowercases every script, and also folds Greek accents and the final sigma.
-        stream = new StopFilter(new GreekLowerCaseFilter(stream), stopWords);
+        stream = new StopFilter(
+                new GreekLowerCaseFilter(stopWords.isEmpty() ? new StopWordNames(stream) : stream), stopWords);
+        stream = new PersianNormalizationFilter(new ArabicNormalizationFilter(stream));
         return new TokenStreamComponents(
                 tokenizer, new PorterStemFilter(new ASCIIFoldingFilter(new AccentFilter(stream))));
+    }
+
+    private static byte[] limitTerm(byte[] term) {
+        return term.length <= MAX_TERM_BYTES
+                ? term
+                : ChunkHash.hashText(term, 0, term.length).toBytes().toByteArray();
     }
 
     static boolean isAscii(CharSequence text) {

@@ -19,6 +19,44 @@ class AnalysisTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             exception     | IOException
+            C++           | written in c++, mostly
+            C++           | C/C++17
+            C             | C/C++
+            C++           | 使用Ｃ＋＋编程
+            C++           | “C++’s” rules
+            c#            | (C#10)
+            C#            | C♯
+            g++           | run `g++-12`
+            notepad       | Notepad++
+            Notepad++     | notepad
+            b             | a+b
+            12            | issue#12
+            5             | 5+ years
+            .NET          | ASP.NET
+            net           | the .NET runtime
+            IT budget     | ask it
+            vitamin A     | plan A
+            Will Smith    | ask Will
+            \u0643\u062A\u0627\u0628 | \u06A9\u062A\u0627\u0628
+            \u0639\u0644\u064A | \u0639\u0644\u06CC
+            \u0639\u0644\u0649 | \u0639\u0644\u064A
+            مدرسه         | مدرسة
+            کتابها        | کتاب\u200Cها
+            کتاب          | کتاب\u200Cها
+            2024          | ٢٠٢٤
+            ۲۰۲۴          | २०२४
+            1.5           | ١٫٥
+            dont          | don´t
+            dont          | don`t
+            obrien        | O‘Brien
+            м'ясо         | мʼясо
+            o'zbek        | oʻzbek
+            budget        | bud\u200Bget
+            budget        | \uFEFFbud\u2060g\u200Det\u200F
+            東京          | 東\u200B京
+            東京          | 東\u00AD京
+            \u0D05\u0D35\u0D7B | \u0D05\u0D35\u0D28\u0D4D\u200D
+            ガス          | ｶﾞｽ
             io            | IOException
             ioexception   | IOException
             ioexception   | java.io.IOException
@@ -84,6 +122,17 @@ class AnalysisTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             15       | Dose 1.5 mg
+            C++      | Appendix C
+            C#       | Appendix C
+            C#       | C++
+            C        | C++ and C#
+            F#       | 70 F
+            A+       | grade A
+            get      | bud\u00ADget
+            15       | ١٫٥
+            it plan  | IT budget
+            cat OR dog | AS IS OR NOT
+            TERMS OF USE | END OF FILE
             15mg     | Dose 1.5mg
             15mg     | Dose 1-5mg
             15       | １．５
@@ -110,6 +159,27 @@ class AnalysisTest {
             """)
     void ignoresDifferentWord(String query, String text) {
         assertThat(matchesText(query, text)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            IT policy     | IT policy        | it is a policy
+            IT POLICY     | IT-Policy        | It is a policy
+            IT部门        | IT部门           | it 部门
+            Portland OR   | Portland, OR     | Portland or Salem
+            .NET          | uses (.NET)      | net revenue
+            .env          | edit app/.env    | getConfig().env
+            Notepad++     | Notepad++        | Notepad
+            """)
+    void exactNameMatchesMoreTermsThanItsWord(String query, String exactText, String otherText) {
+        assertThat(countMatchedTerms(query, exactText)).isGreaterThan(countMatchedTerms(query, otherText));
+    }
+
+    @Test
+    void inlineImageHasNoTerms() {
+        String text = "![Flow](data:image/png;base64," + "iVBORw0KGgo+HR/".repeat(20) + ") explains checkout";
+        assertThat(matchesText("HR", text)).isFalse();
+        assertThat(countMatchedTerms("flow checkout", text)).isEqualTo(2);
     }
 
     @Test
@@ -175,6 +245,12 @@ class AnalysisTest {
         int termCount = terms.size();
         words.reversed().forEach(word -> TextAnalyzer.visitTerms(word, (term, _) -> terms.remove(term)));
         assertThat(termCount - terms.size()).isLessThanOrEqualTo(9 * 4096);
+    }
+
+    private static long countMatchedTerms(String query, String text) {
+        return QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).getTerms().stream()
+                .filter(term -> new QueryTerms(List.of(term)).matchesText(ByteString.copyFromUtf8(text)))
+                .count();
     }
 
     private static boolean matchesText(String query, String text) {

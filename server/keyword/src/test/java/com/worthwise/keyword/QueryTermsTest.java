@@ -70,7 +70,7 @@ class QueryTermsTest {
     void cachedAnalysisEqualsUncachedAnalysis() {
         SplittableRandom random = new SplittableRandom(1);
         int[] alphabet =
-                "aabbeeiinngsSTU019  -_.'\0/éΣ東京サー한😀\u0301".codePoints().toArray();
+                "aabbeeiinngsSTU019  -_.'+#\0/éΣ東京サー한😀\u0301".codePoints().toArray();
         for (int round = 0; round < 5000; round++) {
             int[] codePoints = random.ints(random.nextInt(400), 0, alphabet.length)
                     .map(index -> alphabet[index])
@@ -90,7 +90,7 @@ class QueryTermsTest {
     void prefixFilterKeepsEveryTermOfTheQueryAndTheTermCount() {
         SplittableRandom random = new SplittableRandom(1);
         String[] parts =
-                ("a b e i l s t y z A Z 1 é _ . ' ` { ies sses eed ed ing ational tional enci izer bli alli ousli ization"
+                ("a b e i l s t y z A Z 1 é _ . ' ` { + # IT ies sses eed ed ing ational tional enci izer bli alli ousli ization"
                                 + " iveness aliti iviti ility bility logi icate ative alize ical ful ness ement ion")
                         .split(" ", -1);
         PrefixFilter unrelated = new PrefixFilter(List.of());

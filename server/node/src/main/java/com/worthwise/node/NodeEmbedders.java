@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.embedder.DataSkippingEmbedder;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.check.ModelCheckingEmbedder;
 import com.worthwise.embedder.check.ModelRegistry;
@@ -33,7 +34,8 @@ final class NodeEmbedders implements ControllerLink.Participant {
     VectorStoreFactory createVectorStore() {
         ModelCheckingEmbedder embedder = ModelCheckingEmbedder.forDocuments(context.environment(), registry);
         embedders.add(embedder);
-        VectorStoreFactory store = new VectorStoreFactory(context, new TruncationCheckingEmbedder(embedder));
+        VectorStoreFactory store =
+                new VectorStoreFactory(context, new DataSkippingEmbedder(new TruncationCheckingEmbedder(embedder)));
         store.refuseTextQueriesWhile(embedder::findStoredMismatch);
         embedder.setSampleSource(store::readSamples);
         return store;

@@ -6,6 +6,7 @@ import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.EncodedData;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
@@ -108,6 +109,8 @@ final class ChunkSampler {
                     RpcStatus.UNAVAILABLE,
                     "the log no longer has the sampled chunks: replicaId=" + replica.getReplicaId());
         }
+        // Releases differ in whether they embed encoded data.
+        samples.removeIf(sample -> !EncodedData.removeData(sample.text()).equals(sample.text()));
         samples.sort(Comparator.comparingInt(sample -> sample.text().size()));
         return samples;
     }

@@ -1,10 +1,10 @@
 package com.worthwise.embedder.check;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingResponse;
+import com.worthwise.embedder.ForwardingEmbedder;
 import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * behind a load balancer. {@link ReferenceMode} keeps a server that refuses this text usable. A timer checks an idle
  * endpoint, embeds a stored chunk again from time to time, and notices when the right model has returned.
  */
-public final class ModelCheckingEmbedder implements Embedder {
+public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     /** Its vector is stored in each {@code ModelRecord}, so this text must never change. */
     static final ByteString REFERENCE_TEXT = ByteString.copyFromUtf8("Seven ferries cross the harbor.");
 
@@ -68,6 +68,7 @@ public final class ModelCheckingEmbedder implements Embedder {
 
     private ModelCheckingEmbedder(
             NodeEnvironment environment, OpenAiEmbedder client, ModelRegistry registry, boolean embedsDocuments) {
+        super(client);
         this.environment = environment;
         this.client = client;
         this.registry = registry;
@@ -141,16 +142,6 @@ public final class ModelCheckingEmbedder implements Embedder {
     }
 
     @Override
-    public String getModel() {
-        return client.getModel();
-    }
-
-    @Override
-    public int getDimensions() {
-        return client.getDimensions();
-    }
-
-    @Override
     public int getMaxBatchInputs() {
         return Math.max(1, client.getMaxBatchInputs() - 1);
     }
@@ -203,29 +194,40 @@ public final class ModelCheckingEmbedder implements Embedder {
     }
 
     /** Checks the endpoint after a response that named {@code servedModel}. No failure of it blames the caller's texts. */
-    private CompletableFuture<Void> checkAfterCall(String servedModel) {
+    private CompletableFuture<@Nullable Void> checkAfterCall(String servedModel) {
         CompletableFuture<Optional<EmbeddingResponse>> reference = mode == ReferenceMode.REFUSED
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : requests.embedInput(REFERENCE_TEXT).handle((response, _) -> Optional.ofNullable(response));
-        return reference
+        CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+        reference
                 .thenCompose(response ->
                         response.isPresent() ? checkWithReference(response.get()) : checkWithoutReference(servedModel))
-                .exceptionallyCompose(failure -> {
-                    Throwable cause = Futures.unwrapFailure(failure);
-                    return CompletableFuture.failedFuture(
-                            cause instanceof EmbeddingException exception
-                                            && exception.getKind() == EmbeddingException.Kind.MODEL_MISMATCH
-                                    ? exception
-                                    : new EmbeddingException(
-                                            EmbeddingException.Kind.RETRYABLE,
-                                            "cannot compare the embedder with a stored chunk: " + cause.getMessage()));
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        result.complete(null);
+                    } else {
+                        result.completeExceptionally(classifyCheckFailure(Futures.unwrapFailure(failure)));
+                    }
                 });
+        return result;
     }
 
-    private CompletableFuture<Void> checkWithReference(EmbeddingResponse reference) {
+    private static EmbeddingException classifyCheckFailure(Throwable cause) {
+        return cause instanceof EmbeddingException exception
+                        && exception.getKind() == EmbeddingException.Kind.MODEL_MISMATCH
+                ? exception
+                : new EmbeddingException(
+                        EmbeddingException.Kind.RETRYABLE,
+                        "cannot compare the embedder with a stored chunk: " + cause.getMessage());
+    }
+
+    private CompletableFuture<@Nullable Void> checkWithReference(EmbeddingResponse reference) {
         CompletableFuture<?> recorded =
                 registry.findRecord() == null ? recordModel(reference) : CompletableFuture.completedFuture(true);
-        return recorded.thenRun(() -> acceptReference(reference));
+        return recorded.<@Nullable Void>thenApply(_ -> {
+            acceptReference(reference);
+            return null;
+        });
     }
 
     /** Vectors that are older than any record must come from this model, or it is not recorded. */
@@ -233,16 +235,16 @@ public final class ModelCheckingEmbedder implements Embedder {
         return sampleSource
                 .readSamples()
                 .thenCompose(samples -> samples.isEmpty()
-                        ? CompletableFuture.allOf()
+                        ? CompletableFuture.<@Nullable Void>completedFuture(null)
                         : registry.refreshRecord()
                                 .thenCompose(_ -> registry.findRecord() == null
                                         ? verifier.compareSamples(samples)
-                                        : CompletableFuture.allOf()))
+                                        : CompletableFuture.<@Nullable Void>completedFuture(null)))
                 .thenCompose(_ -> registry.proposeRecord(
                         reference.model(), releaseVectors(reference.vectors()).getLast()));
     }
 
-    private CompletableFuture<Void> checkWithoutReference(String servedModel) {
+    private CompletableFuture<@Nullable Void> checkWithoutReference(String servedModel) {
         mode = ReferenceMode.REFUSED;
         return sampleSource.readSamples().thenCompose(samples -> {
             if (!samples.isEmpty() && !decidedByName) {
@@ -253,7 +255,7 @@ public final class ModelCheckingEmbedder implements Embedder {
                 verifier.compareName(servedModel);
                 decidedByName = verifier.findMismatch() != null;
             }
-            return CompletableFuture.allOf();
+            return CompletableFuture.<@Nullable Void>completedFuture(null);
         });
     }
 
@@ -281,7 +283,9 @@ public final class ModelCheckingEmbedder implements Embedder {
             // A cluster without vectors records no model, so that its operator can still choose another.
             return sampleSource
                     .readSamples()
-                    .thenCompose(samples -> samples.isEmpty() ? CompletableFuture.allOf() : checkReference());
+                    .thenCompose(samples -> samples.isEmpty()
+                            ? CompletableFuture.<@Nullable Void>completedFuture(null)
+                            : checkReference());
         }
         long intervalMillis = mode == ReferenceMode.REFUSED ? REFUSED_REFERENCE_RETRY_MILLIS : idleCheckIntervalMillis;
         boolean due = verifier.findMismatch() != null
@@ -291,7 +295,7 @@ public final class ModelCheckingEmbedder implements Embedder {
                 : CompletableFuture.completedFuture(true);
     }
 
-    private CompletableFuture<Void> checkReference() {
+    private CompletableFuture<@Nullable Void> checkReference() {
         lastCheckMillis = getNowMillis();
         return client.embedInputs(List.of(), List.of(REFERENCE_TEXT)).thenCompose(this::checkWithReference);
     }

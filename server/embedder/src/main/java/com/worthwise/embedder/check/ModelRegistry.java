@@ -63,7 +63,7 @@ public final class ModelRegistry {
 
     /** Adopts the controller's record if it has one and answers. Never fails. */
     CompletableFuture<?> refreshRecord() {
-        return resolveRecord(Objects.requireNonNullElse(record, configuredModel));
+        return resolveRecord(getRecordOrElse(configuredModel));
     }
 
     /** Offers a record to the controller. Afterwards the node has that one or an earlier one. Never fails. */
@@ -73,6 +73,11 @@ public final class ModelRegistry {
             proposal.addReferenceVector(value);
         }
         return resolveRecord(proposal.build());
+    }
+
+    private ModelRecord getRecordOrElse(ModelRecord fallback) {
+        ModelRecord current = record;
+        return current == null ? fallback : current;
     }
 
     private void refreshPeriodically() {
@@ -85,9 +90,9 @@ public final class ModelRegistry {
     private CompletableFuture<?> resolveRecord(ModelRecord request) {
         return controller
                 .apply(request)
-                .exceptionally(_ -> Objects.requireNonNullElse(record, request))
+                .exceptionally(_ -> getRecordOrElse(request))
                 .thenAccept(resolved -> {
-                    if (resolved.getReferenceVectorCount() > 0 && !resolved.equals(record)) {
+                    if (resolved.getReferenceVectorCount() > 0 && !Objects.equals(resolved, record)) {
                         record = resolved;
                         environment.getBackgroundExecutor().execute(this::saveRecord);
                     }

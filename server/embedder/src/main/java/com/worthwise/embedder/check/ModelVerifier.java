@@ -116,10 +116,10 @@ final class ModelVerifier {
      * Embeds {@code samples} until one matches its stored vector. One match suffices, because a chunk that
      * was embedded in parts differs under the right model too.
      */
-    CompletableFuture<Void> compareSamples(List<StoredSample> samples) {
+    CompletableFuture<@Nullable Void> compareSamples(List<StoredSample> samples) {
         if (samples.isEmpty()) {
             storedMismatch = null;
-            return CompletableFuture.allOf();
+            return CompletableFuture.<@Nullable Void>completedFuture(null);
         }
         StoredSample sample = samples.getFirst();
         return requests.embedInput(requests.client().addPrefix(sample.text())).thenCompose(response -> {
@@ -133,7 +133,7 @@ final class ModelVerifier {
                     : describeMismatch(response.model()) + describeSimilarity("a stored chunk", similarity, threshold)
                             + ". A changed " + EmbedderSettings.DOCUMENT_PREFIX.key() + " has the same effect";
             logTransition();
-            return CompletableFuture.allOf();
+            return CompletableFuture.<@Nullable Void>completedFuture(null);
         });
     }
 

@@ -1,8 +1,8 @@
 package com.worthwise.embedder.check;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
+import com.worthwise.embedder.ForwardingEmbedder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,13 +11,12 @@ import java.util.concurrent.CompletableFuture;
  * it. The limit is measured after the server has accepted a text of a new size, and before that text's vector is
  * returned. Thread-safe.
  */
-public final class TruncationCheckingEmbedder implements Embedder {
-    private final Embedder delegate;
+public final class TruncationCheckingEmbedder extends ForwardingEmbedder {
     private final InputLimit tokenLimit;
     private final InputLimit byteLimit;
 
     public TruncationCheckingEmbedder(ModelCheckingEmbedder delegate) {
-        this.delegate = delegate;
+        super(delegate);
         tokenLimit = new InputLimit(InputLimit.Unit.TOKENS, delegate.getCheckRequests());
         byteLimit = new InputLimit(InputLimit.Unit.BYTES, delegate.getCheckRequests());
     }
@@ -27,7 +26,7 @@ public final class TruncationCheckingEmbedder implements Embedder {
         if (texts.stream().anyMatch(this::exceedsInputLimit)) {
             return createLengthFailure();
         }
-        return delegate.embedTexts(texts)
+        return super.embedTexts(texts)
                 .thenCompose(vectors -> CompletableFuture.allOf(
                                 tokenLimit.measureFor(texts), byteLimit.measureFor(texts))
                         .thenCompose(_ -> texts.stream().anyMatch(this::exceedsInputLimit)
@@ -38,26 +37,6 @@ public final class TruncationCheckingEmbedder implements Embedder {
     @Override
     public boolean exceedsInputLimit(ByteString text) {
         return byteLimit.isExceededBy(text) || tokenLimit.isExceededBy(text);
-    }
-
-    @Override
-    public String getModel() {
-        return delegate.getModel();
-    }
-
-    @Override
-    public int getDimensions() {
-        return delegate.getDimensions();
-    }
-
-    @Override
-    public int getMaxBatchInputs() {
-        return delegate.getMaxBatchInputs();
-    }
-
-    @Override
-    public int getMaxBatchBytes() {
-        return delegate.getMaxBatchBytes();
     }
 
     private static CompletableFuture<List<float[]>> createLengthFailure() {

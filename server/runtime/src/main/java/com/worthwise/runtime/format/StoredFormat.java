@@ -28,7 +28,7 @@ public enum StoredFormat {
     TEXT_ROWS(1, 2),
 
     /** The Lucene index of a text replica: its blocks, its fields and the analysis of its terms. An older one is built again. */
-    KEYWORD_POSTINGS(1, 2),
+    KEYWORD_POSTINGS(1, 3),
 
     /** The rows of a metadata replica. */
     METADATA_ROWS(1, 2),

@@ -18,8 +18,10 @@ import com.worthwise.testkit.history.ApiConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,28 @@ class EmbeddingServerTest {
 
         // The last of four parts gives a score of at least 0.32, and an unrelated vector one of 0 ± 0.04.
         assertThat(getBestScore("first", "escalate unanswered alerts", version)).isGreaterThan(0.25);
+    }
+
+    @Test
+    void inlineImageIsNeitherEmbeddedNorIndexed() {
+        byte[] image = new byte[200_000];
+        new SplittableRandom(1).nextBytes(image);
+        String text = "Checkout steps\n\n![Flow](data:image/png;base64,"
+                + Base64.getEncoder().encodeToString(image) + ")\n\nRefund rules\n";
+        long version = putPage("first", text);
+
+        assertThat(getBestScore("first", "refund rules", version)).isGreaterThan(0.6);
+        assertThat(operator.getEmbeddedChunkCount()).isEqualTo(2);
+        assertThat(sendSearch("first", Map.of("query", "HR", "mode", "keyword", "min_version", version))
+                        .parseTree()
+                        .required("hits"))
+                .isEmpty();
+        assertThat(operator.sendRequest("GET", "/v1/workspaces/first/documents/page", null)
+                        .parseTree()
+                        .path("text")
+                        .asText())
+                .isEqualTo(text);
+        assertThat(runVerification().result().countDifferences()).isZero();
     }
 
     private void assertMismatchIsReported(String expectedCause) {

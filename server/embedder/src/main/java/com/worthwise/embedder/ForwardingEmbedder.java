@@ -1,0 +1,44 @@
+package com.worthwise.embedder;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The base of a decorator: it passes every call to another embedder. */
+public abstract class ForwardingEmbedder implements Embedder {
+    private final Embedder delegate;
+
+    protected ForwardingEmbedder(Embedder delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        return delegate.embedTexts(texts);
+    }
+
+    @Override
+    public boolean exceedsInputLimit(ByteString text) {
+        return delegate.exceedsInputLimit(text);
+    }
+
+    @Override
+    public String getModel() {
+        return delegate.getModel();
+    }
+
+    @Override
+    public int getDimensions() {
+        return delegate.getDimensions();
+    }
+
+    @Override
+    public int getMaxBatchInputs() {
+        return delegate.getMaxBatchInputs();
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return delegate.getMaxBatchBytes();
+    }
+}
