@@ -213,10 +213,13 @@ public final class ControllerService implements RoleService {
         String leaderAddress = machine != null && machine.getGroup().isServing()
                 ? machine.getGroup().getLeaderAddress()
                 : context.controllerLink().getController().getLeaderAddress();
+        if (!stallReason.isEmpty() && leaderAddress.isEmpty()) {
+            // A caller reports this status in preference to its last failure, which can be a missing node's.
+            return new RpcException(RpcStatus.UNAVAILABLE, stallReason);
+        }
         return new RpcException(
                 RpcStatus.NOT_LEADER,
-                environment.getAddress() + " does not lead the controller group"
-                        + (stallReason.isEmpty() ? "" : ": " + stallReason),
+                environment.getAddress() + " does not lead the controller group",
                 ByteString.copyFromUtf8(leaderAddress.equals(environment.getAddress()) ? "" : leaderAddress));
     }
 

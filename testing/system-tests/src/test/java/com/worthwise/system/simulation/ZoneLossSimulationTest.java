@@ -110,7 +110,12 @@ class ZoneLossSimulationTest {
         cutPower();
         remainingNames.forEach(cluster::startNode);
         assertStalled();
-        assertThat(cluster.getNode(remainingNames.getFirst()).getStallReason()).contains("recover --trust-disks");
+        assertThat(cluster.getOperator()
+                        .sendRequest("GET", "/v1/admin/cluster", null)
+                        .parseTree()
+                        .path("detail")
+                        .asText())
+                .contains("recover --trust-disks");
 
         TrustDisksResponse response = trustDisks();
 
