@@ -12,7 +12,6 @@ import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.rpc.RpcStatus;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No source may supply a state from after a split whose child has committed nothing. */
 final class CopyAfterSplitTest {
@@ -50,15 +49,18 @@ final class CopyAfterSplitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "A split without an index can have been passed by an unchecked copy, so an empty child proves nothing")
-    void parentIsCopiedAlthoughAChildFromAnEarlierReleaseIsLost() {
+    void parentIsCopiedOnceALostChildFromAnEarlierReleaseIsReplaced() {
         cluster.writeCommands(GROUP, 1);
         cluster.awaitConvergence(GROUP);
         cluster.simulation.waitForResult(cluster.getReplicas(A)
                 .recoverReplica(CHILD_GROUP, cluster.getGroup(A).getMembership().voters()));
         cluster.findMachine(GROUP, A).reportedSplits.add(new StateMachine.Split(CHILD_GROUP, 0));
         cluster.runFor(60_000);
+        // A split without an index can have been passed by an unchecked copy, so an empty child proves nothing.
+        assertThat(cluster.awaitStatus(getReplica(A).getServingDatabase(0))).isEqualTo(RpcStatus.UNAVAILABLE);
+
+        cluster.simulation.waitForResult(
+                cluster.getReplicas(A).quarantineReplica(CHILD_GROUP, "a forced recovery has replaced its partition"));
 
         assertThat(cluster.awaitStatus(getReplica(A).getServingDatabase(0))).isNull();
     }
