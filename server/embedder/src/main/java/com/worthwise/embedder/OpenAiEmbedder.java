@@ -51,7 +51,7 @@ public final class OpenAiEmbedder implements Embedder {
     private final int maxBatchInputs;
     private final int maxBatchBytes;
 
-    private OpenAiEmbedder(
+    OpenAiEmbedder(
             NodeEnvironment environment,
             Function<URI, HttpClient> createHttpClient,
             String pool,

@@ -10,6 +10,7 @@ import com.worthwise.embedder.EmbeddingException.Kind;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
@@ -162,6 +163,37 @@ class OpenAiEmbedderTest {
 
         assertThat(simulation.waitForResult(embedTexts(settings, TEXTS)).getFirst())
                 .hasSize(dimensions);
+    }
+
+    @Test
+    void keepsOneRequestOpenAfterItsTimeoutSoThatAModelCanLoad() {
+        SimulatedNode node = simulation.startNode("gateway:1", SETTINGS);
+        List<Duration> connectionTimeouts = new ArrayList<>();
+        HttpClient loadingServer = new HttpClient() {
+            @Override
+            public CompletableFuture<HttpResponse> sendRequest(HttpRequest request, Duration timeout) {
+                connectionTimeouts.add(timeout);
+                return new CompletableFuture<>();
+            }
+
+            @Override
+            public void close() {}
+        };
+        Embedder embedder = new OpenAiEmbedder(
+                node,
+                _ -> loadingServer,
+                "queries",
+                "http://embedder:1/v1/embeddings",
+                EmbedderSettings.QUERY_PREFIX,
+                EmbedderSettings.QUERY_TIMEOUT);
+        List<ByteString> texts = List.of(ByteString.copyFromUtf8("plan"));
+
+        CompletableFuture<List<float[]>> first = embedder.embedTexts(texts);
+        simulation.runFor(Duration.ofSeconds(6));
+        embedder.embedTexts(texts);
+
+        assertThat(first).isCompletedExceptionally();
+        assertThat(connectionTimeouts).containsExactly(Duration.ofSeconds(305), Duration.ofSeconds(5));
     }
 
     @Test

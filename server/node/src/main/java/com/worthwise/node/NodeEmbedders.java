@@ -44,7 +44,7 @@ final class NodeEmbedders implements ControllerLink.Participant {
     Embedder createQueryEmbedder() {
         ModelCheckingEmbedder embedder = ModelCheckingEmbedder.forQueries(context.environment(), registry);
         embedders.add(embedder);
-        return embedder;
+        return new DataSkippingEmbedder(embedder);
     }
 
     /** Call it before the roles start, so that their first calls are checked. */
