@@ -104,3 +104,15 @@ A second reader (a model) found it as strict. It now stands for entries without 
 
 `EmbedderOutageDetectorTest` got one pending chunk in every case, because [status 500 now counts only with one](bugs/rejected-chunk-reports-embedder-outage.md). A second reader (a model) found
 the cases with 429 less strict for it. As it proposed, only the cases with 500 have that chunk now.
+
+## With reversible embedder verdicts
+
+No second reader has checked these yet.
+
+| Test | Change | Reason |
+|---|---|---|
+| `DegradedEmbedderTest.status500ForALengthThatWasAccepted*` | Waits 200 s for the retry, and requires that no provisional vector remains | A division is now allowed, and reversed |
+| `followerEmbedsWhileEveryCallOfTheOwnerFails` | Expects exactly one chunk to be embedded twice | The owner tests its embedder with a real chunk |
+| `ownerWhoseCallsAreRefused*` | Allows one single input for each edit, instead of only probes | The same |
+| The cases in which the server refuses probes | It refuses excerpts | No probe is sent |
+| `EmbedderOutageDetectorTest`, `EmbedderAlarmTest` | The first became `EmbedderOutageTest`. Both read the scheduler's gauge | The detector is deleted |

@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,8 @@ final class TrafficReporter implements ControllerLink.Participant {
     private final @Nullable Timer searchTimer;
     private final CounterWindow writes;
     private final CounterWindow failures;
-    private final List<EmbedderPool> embedderPools;
+    private final CounterWindow queryInputs;
+    private final CounterWindow queryFailures;
     private final @Nullable Gauge embedderOutage;
     private final Deque<Long> sampleMillis = new ArrayDeque<>();
     private final Deque<HistogramSnapshot> searchSamples = new ArrayDeque<>();
@@ -50,8 +50,6 @@ final class TrafficReporter implements ControllerLink.Participant {
         }
     }
 
-    private record EmbedderPool(CounterWindow inputs, CounterWindow failures) {}
-
     /** The roles must have registered their meters. */
     TrafficReporter(MeterRegistry registry, Clock clock) {
         embedderOutage = registry.find("worthwise.vector.embedding.outage").gauge();
@@ -66,15 +64,12 @@ final class TrafficReporter implements ControllerLink.Participant {
                 .flatMap(code -> Stream.of("worthwise.gateway.errors", "worthwise.gateway.batch.errors")
                         .flatMap(name -> registry.find(name).tag("code", code.getCode()).counters().stream()))
                 .toList());
-        embedderPools = Stream.of("documents", "queries")
-                .map(pool -> new EmbedderPool(
-                        new CounterWindow(registry.find("worthwise.embedder.inputs")
-                                .tag("pool", pool)
-                                .counters()),
-                        new CounterWindow(registry.find("worthwise.embedder.failures")
-                                .tag("pool", pool)
-                                .counters())))
-                .toList();
+        queryInputs = new CounterWindow(registry.find("worthwise.embedder.inputs")
+                .tag("pool", "queries")
+                .counters());
+        queryFailures = new CounterWindow(registry.find("worthwise.embedder.failures")
+                .tag("pool", "queries")
+                .counters());
     }
 
     @Override
@@ -91,11 +86,9 @@ final class TrafficReporter implements ControllerLink.Participant {
                 .setEmbedderFailing(embedderOutage != null && embedderOutage.value() > 0)
                 .setWritesPerSecond(writes.sampleIncrease() / windowSeconds)
                 .setFailuresPerSecond(failures.sampleIncrease() / windowSeconds);
-        for (EmbedderPool pool : embedderPools) {
-            double inputCount = pool.inputs.sampleIncrease();
-            if (pool.failures.sampleIncrease() >= MIN_EMBEDDER_FAILURE_COUNT && inputCount == 0) {
-                result.setEmbedderFailing(true);
-            }
+        double queryInputCount = queryInputs.sampleIncrease();
+        if (queryFailures.sampleIncrease() >= MIN_EMBEDDER_FAILURE_COUNT && queryInputCount == 0) {
+            result.setEmbedderFailing(true);
         }
         if (searchTimer != null) {
             HistogramSnapshot latest = searchTimer.takeSnapshot();

@@ -105,8 +105,8 @@ class DegradedEmbedderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 20_000})
-    void followerEmbedsTheChunksWhoseCallsHangAtTheOwner(int editIntervalMillis) {
+    @CsvSource({"100, 8000", "20000, 22000"})
+    void followerRepeatsTheOwnersHangingCallsOnceItsOwnSucceed(int editIntervalMillis, int maxLagMillis) {
         ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
         ownerEmbedder.stallCalls();
         restartOwner(ownerEmbedder);
@@ -119,9 +119,23 @@ class DegradedEmbedderTest {
             for (long replicaId = 1; replicaId <= 2; replicaId++) {
                 assertThat(cluster.log.getTimeMillis()
                                 - cluster.readFreshness(replicaId, "w").getLogTimeMillis())
-                        .isLessThan(8000);
+                        .isLessThan(maxLagMillis);
             }
         }
+    }
+
+    @Test
+    void followerEmbedsAfterACommonOutageHasEndedOnlyForIt() {
+        ScriptedEmbedder ownerEmbedder = new ScriptedEmbedder(cluster.simulation);
+        ownerEmbedder.faults = _ -> new EmbeddingException(Kind.RETRYABLE, "502");
+        cluster.embedder.faults = ownerEmbedder.faults;
+        restartOwner(ownerEmbedder);
+        cluster.importDocuments("w", 10, 4);
+        cluster.runFor(30_000);
+
+        cluster.embedder.faults = _ -> null;
+
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(65));
     }
 
     @Test

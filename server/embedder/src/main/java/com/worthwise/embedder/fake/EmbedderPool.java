@@ -1,6 +1,7 @@
 package com.worthwise.embedder.fake;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.worthwise.embedder.Excerpts;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.http.HttpResponse;
@@ -31,6 +32,7 @@ final class EmbedderPool {
     // Below the client's default timeout, so that an abandoned request is not embedded and counted later.
     private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration STALL_DURATION = Duration.ofMinutes(1);
+    private static final int MAX_FAILED_REQUESTS = 64;
     private static final int BYTES_PER_TOKEN = 4;
 
     private final EventLoop loop;
@@ -39,6 +41,7 @@ final class EmbedderPool {
     private final LongAdder inputCount = new LongAdder();
     private final LongAdder inputBytes = new LongAdder();
     private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+    private final ArrayDeque<EmbeddingsRequest> failedRequests = new ArrayDeque<>();
     private volatile PoolConfig config;
     private EventLoop.@Nullable ScheduledTask dequeueTask;
     private long busyUntilNanos;
@@ -89,7 +92,34 @@ final class EmbedderPool {
         } else {
             loop.execute(() -> enqueueRequest(new QueuedRequest(request, response, clock.getMonotonicNanos())));
         }
-        return response;
+        return response.thenApply(result -> {
+            if (result.status() != 200) {
+                recordFailure(request);
+            }
+            return result;
+        });
+    }
+
+    private synchronized void recordFailure(EmbeddingsRequest request) {
+        if (failedRequests.size() == MAX_FAILED_REQUESTS) {
+            failedRequests.remove();
+        }
+        failedRequests.add(request);
+    }
+
+    /** Returns true if {@code input} is an {@link Excerpts excerpt} of a text that has failed recently, and not itself such a text. */
+    private boolean isExcerpt(byte[] input) {
+        if (input.length > Excerpts.MAX_CODE_POINT_COUNT * Integer.BYTES) {
+            return false;
+        }
+        String text = new String(input, StandardCharsets.UTF_8);
+        synchronized (this) {
+            return text.codePointCount(0, text.length()) <= Excerpts.MAX_CODE_POINT_COUNT
+                    && failedRequests.stream().anyMatch(request -> request.containsText(text))
+                    && failedRequests.stream()
+                            .flatMap(request -> request.inputs().stream())
+                            .noneMatch(failed -> Arrays.equals(failed, input));
+        }
     }
 
     private void enqueueRequest(QueuedRequest queued) {
@@ -136,6 +166,7 @@ final class EmbedderPool {
         PoolConfig current = config;
         RandomGenerator random = new SplittableRandom(drawSeed());
         if (random.nextDouble() < current.stallRate()) {
+            recordFailure(request);
             loop.schedule(STALL_DURATION, () -> result.complete(createError(503, "injected stall")));
             return;
         }
@@ -167,8 +198,10 @@ final class EmbedderPool {
             vectors.add(FakeEmbedding.embedText(input, 0, input.length, dimensions));
         }
         for (byte[] input : request.listContentInputs()) {
-            inputCount.increment();
-            inputBytes.add(input.length);
+            if (!isExcerpt(input)) {
+                inputCount.increment();
+                inputBytes.add(input.length);
+            }
         }
         if (random.nextDouble() < faults.nanRate()) {
             vectors.getLast()[0] = Float.NaN;

@@ -69,8 +69,8 @@ public final class EmbeddingScheduler {
     private long wakeUpMillis = Long.MAX_VALUE;
     private boolean outageCheckScheduled;
 
-    /** True from a repeated {@code Retry-After} for the same chunks, with a success in between, until a server test fails. */
-    private boolean retryDelayDependsOnInput;
+    /** True once all calls have paused for a {@code Retry-After} that an input may have caused. */
+    private boolean retryDelayObserved;
 
     public EmbeddingScheduler(
             Embedder embedder,
@@ -95,7 +95,7 @@ public final class EmbeddingScheduler {
         return outageTimer.isFailing();
     }
 
-    /** Returns true unless the node has been waiting noticeably for a successful call. */
+    /** Returns true if a call has succeeded in the last few seconds. */
     synchronized boolean isResponsive() {
         return outageTimer.isResponsive(clock.getMonotonicMillis());
     }
@@ -144,6 +144,9 @@ public final class EmbeddingScheduler {
             }
             if (task.retryEntry == null) {
                 queue.addLast(task);
+                if (breaker.getFailureCount() > 0) {
+                    startOutageTimer(clock.getMonotonicMillis());
+                }
                 // A handover has withdrawn this chunk and its excerpt, so the chunk would otherwise test the server.
                 if (task.hasFailed() && breaker.getFailureCount() > 0) {
                     excerptCheck.recordChunkFailure(task, true, clock.getMonotonicMillis());
@@ -216,8 +219,9 @@ public final class EmbeddingScheduler {
         if (request != null) {
             return request;
         }
-        if (nowMillis < nextIdleTestMillis) {
-            scheduleWakeUp(nextIdleTestMillis, nowMillis);
+        long nextCheckMillis = Math.max(nextIdleTestMillis, excerptCheck.getOverdueMillis());
+        if (nowMillis < nextCheckMillis) {
+            scheduleWakeUp(nextCheckMillis, nowMillis);
             return null;
         }
         return excerptCheck.takeRequest(true, nowMillis, concurrencyLimit.getOverdueMillis());
@@ -305,7 +309,6 @@ public final class EmbeddingScheduler {
             case NEW_CHUNKS, SUSPECT_CHUNKS -> recordBatchFailure(call, failure, nowMillis);
             case SERVER_TEST -> {
                 nextIdleTestMillis = Math.max(nextIdleTestMillis, nowMillis + IDLE_TEST_INTERVAL_MILLIS);
-                retryDelayDependsOnInput = false;
                 recordEndpointFailure(call, failure, nowMillis);
                 verdicts.discardEvidence();
                 if (failure.mayBeOverload() && !failure.isIndependentOfInput()) {
@@ -331,13 +334,13 @@ public final class EmbeddingScheduler {
         }
         boolean repeated = call.isSuspect() && call.afterSuccess;
         Duration retryDelay = failure.getRetryDelay();
-        retryDelayDependsOnInput |= repeated && retryDelay != null;
-        if (retryDelay != null && retryDelayDependsOnInput) {
+        if (retryDelay != null && retryDelayObserved && breaker.isClosed()) {
             // The input may have caused the requested delay, so only these tasks observe it unless an excerpt fails
             // too.
             call.tasks.forEach(task -> task.resumeMillis = nowMillis + retryDelay.toMillis());
             breaker.countFailure(call, nowMillis);
         } else {
+            retryDelayObserved |= retryDelay != null;
             recordEndpointFailure(call, failure, nowMillis);
         }
         call.tasks.forEach(task -> task.getOrCreateHistory(nowMillis));
@@ -428,6 +431,10 @@ public final class EmbeddingScheduler {
             wakeUpMillis = dueMillis;
             timer.schedule(Duration.ofMillis(dueMillis - nowMillis), () -> {
                 synchronized (this) {
+                    if (wakeUpMillis != dueMillis) {
+                        // An earlier wake-up has superseded this one.
+                        return;
+                    }
                     wakeUpMillis = Long.MAX_VALUE;
                 }
                 startCalls();

@@ -39,6 +39,10 @@ final class ExcerptCheck {
         }
     }
 
+    long getOverdueMillis() {
+        return overdueMillis;
+    }
+
     boolean isInFlight(long nowMillis) {
         return nowMillis < overdueMillis;
     }

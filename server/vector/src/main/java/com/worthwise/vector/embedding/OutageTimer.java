@@ -5,7 +5,10 @@ package com.worthwise.vector.embedding;
  * lock of the {@link EmbeddingScheduler} guards it, except for {@link #isFailing}.
  */
 final class OutageTimer {
-    private static final long MAX_RESPONSIVE_MILLIS = 300;
+    /** When a common stall ends, the calls of other nodes are answered within about this time. */
+    private static final long MIN_RESPONSIVE_MILLIS = 1000;
+
+    private static final long MAX_RESPONSIVE_MILLIS = 3000;
     private static final long MIN_FAILING_MILLIS = 5000;
     private static final long MIN_ALERT_MILLIS = 10_000;
 
@@ -19,6 +22,8 @@ final class OutageTimer {
 
     private long waitingSinceMillis = NEVER;
     private long lastActiveMillis;
+    private long lastSuccessMillis = Long.MIN_VALUE;
+    private long responsiveSinceMillis = NEVER;
 
     /** A slowly decaying maximum of the latency of successful calls, which keeps a slow server from counting as failing. */
     private long peakLatencyMillis;
@@ -36,7 +41,8 @@ final class OutageTimer {
     }
 
     boolean isResponsive(long nowMillis) {
-        return waitingSinceMillis > nowMillis - MAX_RESPONSIVE_MILLIS;
+        return responsiveSinceMillis <= nowMillis - MIN_RESPONSIVE_MILLIS
+                && lastSuccessMillis > nowMillis - MAX_RESPONSIVE_MILLIS;
     }
 
     boolean isAlertDue(long nowMillis) {
@@ -59,6 +65,10 @@ final class OutageTimer {
     /** {@code stillWaiting} is true if a later call that is expected to succeed is in flight. */
     void recordSuccess(long latencyMillis, boolean stillWaiting, long nowMillis) {
         peakLatencyMillis = Math.max(latencyMillis, peakLatencyMillis * 7 / 8);
+        if (lastSuccessMillis <= nowMillis - MAX_RESPONSIVE_MILLIS) {
+            responsiveSinceMillis = nowMillis;
+        }
+        lastSuccessMillis = nowMillis;
         pauseRequested = false;
         waitingSinceMillis = stillWaiting ? nowMillis : NEVER;
     }

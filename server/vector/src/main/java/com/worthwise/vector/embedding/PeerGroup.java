@@ -36,7 +36,6 @@ final class PeerGroup {
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration PAUSE_MARGIN = Duration.ofSeconds(1);
-    private static final long MIN_REPETITION_DELAY_MILLIS = 1000;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** What this replica does about a chunk that no peer has. */
@@ -62,7 +61,6 @@ final class PeerGroup {
     private long reclaimedVersion;
     private long ownerSilentSinceMillis = NEVER;
     private long ownerActiveMillis = Long.MIN_VALUE;
-    private long modeStartMillis;
     private long lastPullGeneration;
 
     /** The applied version when the node's embedder began to fail, or {@link #NEVER} while it works. */
@@ -127,12 +125,6 @@ final class PeerGroup {
     /** Returns true if a peer has supplied a vector since the last change of mode, which shows that its embedder works. */
     boolean hasPulledVector() {
         return lastPullGeneration == generation;
-    }
-
-    /** Returns true if this replica has had time to see its own calls hang, so that it may repeat those that hang at a peer. */
-    boolean mayRepeatHangingCalls() {
-        return clock.getMonotonicMillis() - modeStartMillis >= MIN_REPETITION_DELAY_MILLIS
-                && context.scheduler().isResponsive();
     }
 
     /** Returns true if this replica would embed in place of a peer. */
@@ -359,7 +351,7 @@ final class PeerGroup {
                 peer.awaitingProbe = false;
                 peerAppliedVersion = Math.max(peerAppliedVersion, response.getAppliedVersion());
             }
-            if (mode == Mode.SUBSTITUTE) {
+            if (mode == Mode.SUBSTITUTE || isSeekingSubstitute()) {
                 scheduleProbe(peer);
             }
             changeListener.run();
@@ -375,7 +367,6 @@ final class PeerGroup {
     private void enterMode(Mode newMode) {
         LOGGER.info("embedding mode changed: replicaId={} from={} to={}", replica.getReplicaId(), mode, newMode);
         mode = newMode;
-        modeStartMillis = clock.getMonotonicMillis();
         generation++;
         for (Peer peer : peers) {
             peer.awaitingProbe = mode == Mode.OWNER;

@@ -225,7 +225,7 @@ final class VectorPuller {
                 } else if (statuses.get(chunk) != PulledVector.Status.EMBEDDING) {
                     boolean hanging = vector.getStatus() == PulledVector.Status.EMBEDDING
                             && response.getEmbedderFailing()
-                            && peers.mayRepeatHangingCalls();
+                            && context.scheduler().isResponsive();
                     statuses.put(chunk, hanging ? PulledVector.Status.PENDING : vector.getStatus());
                 }
                 if (adoptAge(chunk, vector)) {
