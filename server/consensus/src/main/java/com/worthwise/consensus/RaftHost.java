@@ -20,6 +20,7 @@ import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.consensus.replica.EpochRegistry;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
+import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.NodeEpochs;
 import com.worthwise.consensus.replica.RecoveryAuthority;
 import com.worthwise.consensus.replica.RecoveryDirectory;
@@ -241,6 +242,10 @@ public final class RaftHost {
     /** A node without a replica witnesses no fence. */
     private CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
         ReplicaRecord record = files.findRecord(CONTROLLER_GROUP_ID);
+        if (record == null && request.getMembersCount() > 0) {
+            getReplicaSet(CONTROLLER_GROUP_ID)
+                    .recoverReplica(CONTROLLER_GROUP_ID, Memberships.toReplicas(request.getMembersList()));
+        }
         return record != null && record.getState() == ReplicaRecord.State.LIVE
                 ? getReplica(CONTROLLER_GROUP_ID).exchangeFence(request)
                 : CompletableFuture.completedFuture(FenceResponse.getDefaultInstance());
@@ -261,13 +266,15 @@ public final class RaftHost {
     }
 
     private CompletableFuture<?> restoreQuarantinedReplica(String name) {
-        long groupId = files.quarantine.getReplica(name).getGroupId();
+        return getReplicaSet(files.quarantine.getReplica(name).getGroupId()).restoreReplica(name);
+    }
+
+    private ReplicaSet<?> getReplicaSet(long groupId) {
         return replicaSetsByGroupFilter.entrySet().stream()
                 .filter(entry -> entry.getKey().test(groupId))
                 .findAny()
                 .orElseThrow(() -> new RpcException(RpcStatus.UNAVAILABLE, "the node is starting"))
-                .getValue()
-                .restoreReplica(name);
+                .getValue();
     }
 
     private void deleteQuarantinedReplica(String name) {

@@ -131,8 +131,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.leadership = leadership;
         this.checkpointer = new Checkpointer(context, state);
         this.observer = observer;
-        this.fenceOwner = new FenceOwner(context, lostAddresses);
         this.fenceWitness = new FenceWitness(context);
+        this.fenceOwner = new FenceOwner(context, fenceWitness, lostAddresses);
         this.startMillis = context.getNowMillis();
         this.startedWithLostLog = content.isEmpty()
                 || !context.host().wal.wasIntactAtStart()

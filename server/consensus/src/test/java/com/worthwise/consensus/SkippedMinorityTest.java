@@ -72,6 +72,16 @@ final class SkippedMinorityTest {
         assertThat(isServingAfterDelay()).isTrue();
     }
 
+    @Test
+    void emptyDiskIsNoPartOfATrustedMajority() {
+        cluster.restartEmpty(B);
+        cluster.runFor(3000);
+
+        trustDisksOfB();
+
+        assertThat(isServingAfterDelay()).isFalse();
+    }
+
     private void trustDisksOfB() {
         cluster.simulation.waitForResult(cluster.getNode(A)
                 .getTransport()

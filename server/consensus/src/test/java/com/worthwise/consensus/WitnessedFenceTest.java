@@ -145,6 +145,16 @@ final class WitnessedFenceTest {
         assertOldDiskWaitsFor(oldDisk, fencedAddresses);
     }
 
+    @Test
+    void voterThatIsNoSeedRecreatesItsReplicaOnAnEmptyDisk() {
+        fenceC();
+
+        cluster.restartWithDisk(B, new SimulatedDisk());
+
+        cluster.writeCommands(CONTROLLER, 1);
+        assertThat(cluster.isServing(CONTROLLER, B)).isTrue();
+    }
+
     private void fenceC() {
         cluster.network.isolateMachine(C);
         cluster.runFor(FENCE_MILLIS);

@@ -60,6 +60,7 @@ public final class FenceOwner {
     private static final long BLOCKED_DELAY_MILLIS = 1000;
 
     private final ReplicaContext context;
+    private final FenceWitness witness;
     private final Set<String> lostAddresses;
     private final Map<String, Peer> peersByAddress = new TreeMap<>();
     /** The fences that are no longer advertised, and that are enforced until a witness has discarded them. */
@@ -71,7 +72,8 @@ public final class FenceOwner {
     private boolean started;
 
     /** @param lostAddresses a live view of the nodes that an operator has declared lost */
-    public FenceOwner(ReplicaContext context, Set<String> lostAddresses) {
+    public FenceOwner(ReplicaContext context, FenceWitness witness, Set<String> lostAddresses) {
+        this.witness = witness;
         this.context = context;
         this.lostAddresses = lostAddresses;
     }
@@ -223,6 +225,9 @@ public final class FenceOwner {
                 .setLast(context.getContent().getLastPosition());
         if (fence != null) {
             request.setFence(fence);
+        }
+        if (witness.hasFenceOf(address)) {
+            request.addAllMembers(Memberships.listMembers(context.getContent().getLatestMembership()));
         }
         Futures.handleOnLoop(
                 context.getTransport()

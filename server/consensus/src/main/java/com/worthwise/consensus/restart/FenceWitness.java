@@ -61,6 +61,11 @@ public final class FenceWitness {
         return fencesByOwnerId.getOrDefault(startingReplicaId, WitnessedFence.getDefaultInstance());
     }
 
+    boolean hasFenceOf(String ownerAddress) {
+        return fencesByOwnerId.values().stream()
+                .anyMatch(fence -> fence.getOwner().getAddress().equals(ownerAddress));
+    }
+
     /** Call it after each change of the log. In a group that has grown, the owner could restart without asking any witness. */
     public void discardMinorityFences() {
         if (!fencesByOwnerId.isEmpty()) {

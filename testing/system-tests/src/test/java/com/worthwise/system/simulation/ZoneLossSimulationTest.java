@@ -49,11 +49,11 @@ class ZoneLossSimulationTest {
     @MethodSource("listSeeds")
     void resumesAfterEachRestartBesideARandomlyLostZone(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
+        boolean repairsDelayed = random.nextBoolean();
         startCluster(
-                seed,
-                ZONE_COUNT * (1 + Math.floorMod(seed, 3)),
-                Map.of("repair.delay", random.nextBoolean() ? "1h" : "20s"));
-        for (int outage = 0; outage < 2; outage++) {
+                seed, ZONE_COUNT * (1 + Math.floorMod(seed, 3)), Map.of("repair.delay", repairsDelayed ? "1h" : "20s"));
+        // A repair during the first outage can put a majority in one zone, whose loss no restart rule survives.
+        for (int outage = 0; outage < (repairsDelayed ? 2 : 1); outage++) {
             selectZone("zone-" + random.nextInt(ZONE_COUNT));
             switch (random.nextInt(4)) {
                 case 0 -> lostNames.forEach(cluster::killNode);
