@@ -31,12 +31,13 @@ public final class KeyApi {
     private static final int MAX_SCOPE_COUNT = 100;
     private static final List<ApiKey.Scope> SCOPES = List.of(ApiKey.Scope.READ, ApiKey.Scope.WRITE, ApiKey.Scope.ADMIN);
 
-    /** The 4 MiB of all keys as a message, as strings and as JSON. */
-    private static final int MAX_LISTING_HEAP_BYTES = 16 << 20;
-
     private final ControllerCalls controller;
     private final NodeEnvironment environment;
     private final DirectoryCache directory;
+
+private CompletableFuture<?> lastListing = CompletableFuture.completedFuture(true);
+/** The listing that starts when the running one ends, or null. */
+private @Nullable CompletableFuture<HttpResponse> queuedListing;
 
     public KeyApi(NodeContext context, DirectoryCache directory) {
         this.directory = directory;
@@ -65,9 +66,23 @@ public final class KeyApi {
                 }));
     }
 
-    public CompletableFuture<HttpResponse> listKeys(ApiRequest request) {
+/** A listing can take 16 MiB of heap, so one runs at a time, and the requests that arrive meanwhile share the next one. */
+    public synchronized CompletableFuture<HttpResponse> listKeys(ApiRequest request) {
         request.requireEmptyBody();
-        request.getAdmission().reserveBytes(MAX_LISTING_HEAP_BYTES);
+        CompletableFuture<HttpResponse> listing = queuedListing;
+if (listing == null) {
+CompletableFuture<?> previousListing = lastListing;
+CompletableFuture<Boolean> start = new CompletableFuture<>();
+listing = start.thenCompose(_ -> startListing());
+queuedListing = listing;
+lastListing = listing;
+previousListing.whenComplete((_, _) -> start.complete(true));
+}
+return listing.copy();
+}
+
+private synchronized CompletableFuture<HttpResponse> startListing() {
+queuedListing = null;
         return fetchKeys()
                 .thenApply(keys -> JsonOutput.createResponse(
                         200,
