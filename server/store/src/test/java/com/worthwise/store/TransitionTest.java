@@ -254,6 +254,6 @@ class TransitionTest {
     }
 
     private boolean hasFiles(long replicaId) {
-        return !cluster.simulation.getDisk(getAddress(replicaId)).listPaths().isEmpty();
+        return cluster.simulation.getDisk(getAddress(replicaId)).listPaths().stream().anyMatch(path -> !path.startsWith("timeline"));
     }
 }

@@ -99,7 +99,7 @@ final class ScriptTest {
                         .containsExactly("gateways", "embedder", "embedder_pid", "api_key_file", "nodes");
                 assertThat(file.at("/nodes/0").fieldNames())
                         .toIterable()
-                        .containsExactly("name", "roles", "pid", "data_dir", "url");
+                        .containsExactly("name", "roles", "pid", "data_dir", "url", "failure_domain");
                 assertThat(Files.getPosixFilePermissions(
                                 Path.of(file.get("api_key_file").asText())))
                         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
