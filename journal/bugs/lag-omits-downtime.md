@@ -28,3 +28,7 @@ a change that is pending across a later restart of the node that now leads. The 
 
 `status` showed a lag of 57 years for a vector replica that was rebuilt from the log, whose pending chunks have the log time 0. No forced recovery is needed: emptying
 both replicas shows it. That time now stands for the earliest change that the replica has fetched since it was opened. Responses were already bounded by the workspace's creation.
+
+The new test of a rolling restart found a lag that was 5 ms too low. A new leader added 20 ms for the delay of its last entry, but the commit index can wait 25 ms for
+`raft.follower_linger`. The margin now includes that setting.
+A store's estimate of a downtime was then 58 ms short despite its margin of 1.5 s. A margin of 2.5 s for all clocks overstated the lag by 5.6 s, so only that estimate has it.

@@ -1,6 +1,7 @@
 package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.write.LogClock;
@@ -141,7 +142,10 @@ final class LogContext {
     /** Returns the clock that the partition's parent left, or a new one. */
     LogClock takeClock(long partitionId) {
         LogClock inherited = childClocksByPartition.remove(partitionId);
-        return inherited != null ? inherited : new LogClock(environment.getClock());
+        return inherited != null
+                ? inherited
+                : new LogClock(
+                        environment.getClock(), environment.getSettings().get(ConsensusSettings.FOLLOWER_LINGER));
     }
 
     /**

@@ -254,6 +254,7 @@ class TransitionTest {
     }
 
     private boolean hasFiles(long replicaId) {
-        return cluster.simulation.getDisk(getAddress(replicaId)).listPaths().stream().anyMatch(path -> !path.startsWith("timeline"));
+        return cluster.simulation.getDisk(getAddress(replicaId)).listPaths().stream()
+                .anyMatch(path -> !path.startsWith("timeline"));
     }
 }

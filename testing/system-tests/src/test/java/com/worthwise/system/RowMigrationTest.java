@@ -90,7 +90,9 @@ class RowMigrationTest {
             });
             return key[0] == ROW_COUNT - 1 ? null : new byte[] {(byte) (key[0] + 1)};
         };
-        return new RowFormat(StoredFormat.LOG_ROWS, Map.of(1, migration, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE))
+        return new RowFormat(
+                        StoredFormat.LOG_ROWS,
+                        Map.of(1, migration, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE))
                 .openDatabase(disk, "database", List.of(ROWS));
     }
 }

@@ -35,9 +35,9 @@ public final class KeyApi {
     private final NodeEnvironment environment;
     private final DirectoryCache directory;
 
-private CompletableFuture<?> lastListing = CompletableFuture.completedFuture(true);
-/** The listing that starts when the running one ends, or null. */
-private @Nullable CompletableFuture<HttpResponse> queuedListing;
+    private CompletableFuture<?> lastListing = CompletableFuture.completedFuture(true);
+    /** The listing that starts when the running one ends, or null. */
+    private @Nullable CompletableFuture<HttpResponse> queuedListing;
 
     public KeyApi(NodeContext context, DirectoryCache directory) {
         this.directory = directory;
@@ -66,23 +66,23 @@ private @Nullable CompletableFuture<HttpResponse> queuedListing;
                 }));
     }
 
-/** A listing can take 16 MiB of heap, so one runs at a time, and the requests that arrive meanwhile share the next one. */
+    /** A listing can take 16 MiB of heap, so one runs at a time, and the requests that arrive meanwhile share the next one. */
     public synchronized CompletableFuture<HttpResponse> listKeys(ApiRequest request) {
         request.requireEmptyBody();
         CompletableFuture<HttpResponse> listing = queuedListing;
-if (listing == null) {
-CompletableFuture<?> previousListing = lastListing;
-CompletableFuture<Boolean> start = new CompletableFuture<>();
-listing = start.thenCompose(_ -> startListing());
-queuedListing = listing;
-lastListing = listing;
-previousListing.whenComplete((_, _) -> start.complete(true));
-}
-return listing.copy();
-}
+        if (listing == null) {
+            CompletableFuture<?> previousListing = lastListing;
+            CompletableFuture<Boolean> start = new CompletableFuture<>();
+            listing = start.thenCompose(_ -> startListing());
+            queuedListing = listing;
+            lastListing = listing;
+            previousListing.whenComplete((_, _) -> start.complete(true));
+        }
+        return listing.copy();
+    }
 
-private synchronized CompletableFuture<HttpResponse> startListing() {
-queuedListing = null;
+    private synchronized CompletableFuture<HttpResponse> startListing() {
+        queuedListing = null;
         return fetchKeys()
                 .thenApply(keys -> JsonOutput.createResponse(
                         200,

@@ -3,6 +3,7 @@ package com.worthwise.log.write;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.runtime.Clock;
+import java.time.Duration;
 
 /**
  * Estimates a partition's log time as an offset from the monotonic clock. The offset never decreases. The group's event
@@ -19,13 +20,17 @@ public final class LogClock {
      * that commit after an election. Those three steps can match the pace of idle ticks by chance; a fourth cannot.
      */
     private static final int REAL_TIME_STEP_COUNT = 4;
-    /** Covers the delay between stamping a command and applying it here, so that a failover loses no time. */
+    /** With the follower linger, covers the delay between stamping a command and applying it here, so that a failover loses no time. */
     private static final long TAKEOVER_MARGIN_MILLIS = 20;
 
-    /** Covers the delays of the feed and of the report, by which a store's estimate is too low. */
-    private static final long REPORT_DELAY_MARGIN_MILLIS = 1500;
+    /** A store's estimate is too low by up to 1 s between idle ticks, 1 s of an idle poll, and the delay of its report. */
+    private static final long REPORT_DELAY_MARGIN_MILLIS = 2500;
+
+    /** Covers the delay of the message that carries a wall clock. */
+    private static final long WALL_CLOCK_MARGIN_MILLIS = 1500;
 
     private final Clock clock;
+    private final Duration followerLinger;
     private volatile long offsetMillis;
     private boolean followedInRealTime;
     private long spanOffsetMillis;
@@ -38,7 +43,9 @@ public final class LogClock {
     /** The log time after which this process has measured all time itself. A downtime can only have begun up to it. */
     private volatile long measuredAfterLogTimeMillis;
 
-    public LogClock(Clock clock) {
+    /** {@code followerLinger} is how long a leader can withhold a commit index from this replica. */
+    public LogClock(Clock clock, Duration followerLinger) {
+        this.followerLinger = followerLinger;
         this.clock = clock;
         lastStepMillis = clock.getMonotonicMillis();
         offsetMillis = -lastStepMillis;
@@ -60,7 +67,7 @@ public final class LogClock {
 
     /** Returns the clock of a child partition, which continues this one. */
     public LogClock createChildClock() {
-        LogClock child = new LogClock(clock);
+        LogClock child = new LogClock(clock, followerLinger);
         child.offsetMillis = offsetMillis;
         child.followedInRealTime = followedInRealTime;
         child.measuredAfterLogTimeMillis = measuredAfterLogTimeMillis;
@@ -97,11 +104,15 @@ public final class LogClock {
 
     private void lengthenDowntime(long wallClockMillis, long minLogTimeMillis) {
         if (wallClockOffsetMillis != 0) {
-            long observedOffsetMillis =
-                    Math.max(minLogTimeMillis, wallClockMillis + wallClockOffsetMillis) - clock.getMonotonicMillis();
-            if (observedOffsetMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
-                raiseOffset(observedOffsetMillis + REPORT_DELAY_MARGIN_MILLIS);
-            }
+            observeEstimate(wallClockMillis + wallClockOffsetMillis, WALL_CLOCK_MARGIN_MILLIS);
+            observeEstimate(minLogTimeMillis, REPORT_DELAY_MARGIN_MILLIS);
+        }
+    }
+
+    private void observeEstimate(long logTimeMillis, long marginMillis) {
+        long observedOffsetMillis = logTimeMillis - clock.getMonotonicMillis();
+        if (observedOffsetMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
+            raiseOffset(observedOffsetMillis + marginMillis);
         }
     }
 
@@ -111,7 +122,7 @@ public final class LogClock {
 
     /** Accounts for the time since {@code position}, the last command of earlier leaders. */
     public void startLeading(PositionRow position) {
-        long newOffsetMillis = offsetMillis + TAKEOVER_MARGIN_MILLIS;
+        long newOffsetMillis = offsetMillis + followerLinger.toMillis() + TAKEOVER_MARGIN_MILLIS;
         // The difference is made odd, because 0 means that there was no downtime.
         wallClockOffsetMillis = followedInRealTime || position.getWallClockMillis() == 0
                 ? position.getWallClockOffsetMillis()

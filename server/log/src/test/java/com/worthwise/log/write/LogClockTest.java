@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.runtime.Clock;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +20,7 @@ class LogClockTest implements Clock {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void countsDowntimeWhenOldEntriesArriveAtThePaceOfIdleTicks(int stepCount) {
-        LogClock logClock = new LogClock(this);
+        LogClock logClock = new LogClock(this, Duration.ZERO);
         PositionRow position = observeTicks(logClock, stepCount, DOWNTIME_MILLIS);
         logClock.startLeading(position);
         assertThat(logClock.getLogTimeMillis()).isBetween(nowMillis, nowMillis + 100);
@@ -27,7 +28,7 @@ class LogClockTest implements Clock {
 
     @Test
     void ignoresWallClockAfterFollowingALeader() {
-        LogClock logClock = new LogClock(this);
+        LogClock logClock = new LogClock(this, Duration.ZERO);
         PositionRow position = observeTicks(logClock, 5, 0);
         wallClockErrorMillis = 3_600_000;
         logClock.startLeading(position);
