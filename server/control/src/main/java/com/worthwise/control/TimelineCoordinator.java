@@ -171,12 +171,12 @@ final class TimelineCoordinator implements RecoveryAuthority {
         PeerAddresses peer = cluster.peers().get(nodes.indexOf(node));
         Timeline former = getTimeline(peer);
         if (Timelines.areDifferent(getOwnTimeline(), former)
-                && !Timelines.areRelated(getOwnTimeline(), former)
+                && !Timelines.canJoin(getOwnTimeline(), former)
                 && !former.equals(Timelines.UNREADABLE)) {
             throw new RpcException(
                     RpcStatus.REJECTED,
                     "node " + node.getName() + " is on timeline " + Timelines.formatId(former)
-                            + " of a cluster that was founded separately: start it with an empty data directory");
+                            + " of a cluster that was founded separately, or recovered before the upgrade: start it with an empty data directory");
         }
         if (cluster.directory().partitionMemberships().isEmpty()) {
             throw new RpcException(
@@ -236,7 +236,7 @@ final class TimelineCoordinator implements RecoveryAuthority {
             List<CompletableFuture<Boolean>> moves = new ArrayList<>();
             for (PeerAddresses peer : cluster.peers()) {
                 boolean foreign = Timelines.areDifferent(parent, getTimeline(peer));
-                if (foreign && (hasController(peer) || !Timelines.areRelated(parent, getTimeline(peer)))) {
+                if (foreign && (hasController(peer) || !Timelines.canJoin(parent, getTimeline(peer)))) {
                     continue;
                 }
                 if (!isLogNode(peer)) {

@@ -9,8 +9,11 @@ import java.util.stream.Stream;
 
 /** Creates and compares timelines. Only the IDs that a timeline records order it against another, and no clock does. */
 public final class Timelines {
+    /** The timeline of the controller members that missed a forced recovery by a release without timelines. */
+    public static final Timeline ABANDONED_BEFORE_UPGRADE = createRoot(-2);
+
     /** The timeline of every cluster that a release without timelines founded. */
-    public static final Timeline INITIAL = createRoot(1);
+    public static final Timeline INITIAL = createRoot(1).toBuilder().addAbandonedIds(ABANDONED_BEFORE_UPGRADE.getTimelineId()).build();
 
     /** The timeline of a node that cannot read its own. No cluster has it, so the node stays out until it is adopted. */
     public static final Timeline UNREADABLE = createRoot(-1);
@@ -60,6 +63,18 @@ public final class Timelines {
     /** Returns false for the timelines of clusters that were founded separately. */
     public static boolean areRelated(Timeline first, Timeline second) {
         return streamKnownIds(first).anyMatch(streamKnownIds(second).toList()::contains);
+    }
+
+    /**
+     * Returns true if a node on {@code former} can join {@code timeline} with its data. A recovery before the upgrade kept the partition
+     * IDs, so the stores that followed it cannot recognize their rows as foreign on the side that missed it.
+     */
+    public static boolean canJoin(Timeline timeline, Timeline former) {
+        return areRelated(timeline, former) && (!hasMissedLegacyRecovery(timeline) || hasMissedLegacyRecovery(former));
+    }
+
+    private static boolean hasMissedLegacyRecovery(Timeline timeline) {
+        return streamLineage(timeline).anyMatch(id -> id == ABANDONED_BEFORE_UPGRADE.getTimelineId());
     }
 
     public static String formatId(Timeline timeline) {

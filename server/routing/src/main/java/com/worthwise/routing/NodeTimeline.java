@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,16 @@ public final class NodeTimeline implements ControllerLink.Participant {
     /** Exceeds the timeout of a heartbeat, so that no response from the former timeline arrives afterwards. */
     private static final Duration ISOLATION_DELAY = Duration.ofSeconds(1);
 
+    /** Half of the terms that a forced recovery skips. Elections that exceed it only cause a needless adoption. */
+    private static final long MAX_ORDINARY_TERM_GAP = 5000;
+
     private final NodeEnvironment environment;
     private final PartitionRouter router;
     private volatile TimelineRecord record;
     private volatile Function<List<Long>, CompletableFuture<?>> replicaQuarantiner =
             _ -> CompletableFuture.completedFuture(true);
+
+    private volatile LongSupplier controllerTermSource = () -> 0;
 
     /** The timeline of an unrelated controller that calls this node while no other one answers it. */
     private volatile @Nullable Timeline unrelatedTimeline;
@@ -70,6 +76,11 @@ public final class NodeTimeline implements ControllerLink.Participant {
         replicaQuarantiner = quarantiner;
     }
 
+    /** {@code source} returns the term of this node's controller replica, or 0 without one. It must not block. */
+    public void setControllerTermSource(LongSupplier source) {
+        controllerTermSource = source;
+    }
+
     /** Returns the default instance until the node has joined a cluster that has placed its partitions. */
     public Timeline getTimeline() {
         return record.getTimeline();
@@ -79,6 +90,7 @@ public final class NodeTimeline implements ControllerLink.Participant {
         return TimelineStatus.newBuilder()
                 .setTimeline(record.getTimeline())
                 .setConflictingTimeline(record.getConflictingTimeline())
+                .setControllerTerm(controllerTermSource.getAsLong())
                 .setControllerRunning(environment.getClock().getMonotonicMillis() < controllerRunningUntilMillis)
                 .build();
     }
@@ -117,7 +129,10 @@ public final class NodeTimeline implements ControllerLink.Participant {
     /** Learns from the status of any other node. */
     public synchronized void observeStatus(TimelineStatus status) {
         Timeline other = status.getTimeline();
-        if (!Timelines.areDifferent(getTimeline(), other)) {
+        if (revealsLegacyRecovery(status)) {
+            updateRecord(record.toBuilder().setTimeline(Timelines.ABANDONED_BEFORE_UPGRADE).setConflictingTimeline(Timelines.INITIAL));
+            LOGGER.error("not serving: {}", describeConflict());
+        } else if (!Timelines.areDifferent(getTimeline(), other)) {
             recordConflict(status.getConflictingTimeline());
         } else if (!status.getControllerRunning()) {
             observeTimeline(other);
@@ -153,6 +168,15 @@ public final class NodeTimeline implements ControllerLink.Participant {
         if (foreignIds.size() < record.getForeignPartitionIdsCount()) {
             updateRecord(record.toBuilder().clearForeignPartitionIds().addAllForeignPartitionIds(foreignIds));
         }
+    }
+
+    /** An upgrade puts both sides of an earlier forced recovery on the initial timeline, where only their terms differ. */
+    private boolean revealsLegacyRecovery(TimelineStatus status) {
+        if (joining || !getTimeline().equals(Timelines.INITIAL) || !status.getTimeline().equals(Timelines.INITIAL)) {
+            return false;
+        }
+        long ownTerm = controllerTermSource.getAsLong();
+        return ownTerm > 0 && status.getControllerTerm() - ownTerm > MAX_ORDINARY_TERM_GAP;
     }
 
     private void recordConflict(Timeline other) {

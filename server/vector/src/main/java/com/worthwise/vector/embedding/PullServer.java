@@ -74,12 +74,13 @@ public final class PullServer {
                     RpcStatus.REJECTED,
                     "the peer has " + model.description() + ", but the caller has " + request.getModelIdentity());
         }
-        // An owner would wait for this replica's applied version, which a log without that recovery never reaches.
+        // An owner with fewer recoveries would wait for an applied version that its log never reaches.
+        // One with more would fence this replica for good, if an operator has abandoned its timeline.
         long epoch = replica.getShard().getEpoch();
-        if (request.getOwnerEpoch() > 0 && PartitionEpochs.hasLaterRecovery(epoch, request.getOwnerEpoch())) {
+        if (request.getOwnerEpoch() > 0 && PartitionEpochs.getRecoveryCount(epoch) != PartitionEpochs.getRecoveryCount(request.getOwnerEpoch())) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
-                    "the peer has epoch=" + epoch + " from a forced recovery that the log or the caller lacks");
+                    "the peer has epoch=" + epoch + ", which counts other forced recoveries than ownerEpoch=" + request.getOwnerEpoch());
         }
         WaitingPull pull = new WaitingPull(request);
         replica.getLoop().execute(() -> acceptPull(pull));

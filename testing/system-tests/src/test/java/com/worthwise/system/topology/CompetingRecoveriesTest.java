@@ -348,8 +348,15 @@ class CompetingRecoveriesTest {
         cluster.killNode(firstName);
         startAndWait(split.followerNames);
         declareLost(secondName, List.of(firstName));
-        split.writePage("w0");
+        String abandonedText = split.textsByWorkspace.get("w0");
+        long version = split.writePage("w0");
 
+        for (int attempt = 0; attempt < 10; attempt++) {
+            Reply reply = split.operator.sendRequest("POST", "/v1/workspaces/w0/search", Map.of("query", abandonedText));
+            assertThat(reply.status()).isIn(200, 503);
+            assertThat(reply.parseTree().path("hits")).allMatch(hit -> hit.path("version").asLong() == version);
+            cluster.waitFor(Duration.ofMillis(200));
+        }
         assertPageBecomesSearchable();
     }
 
