@@ -266,7 +266,9 @@ public final class RaftHost {
     }
 
     private CompletableFuture<?> restoreQuarantinedReplica(String name) {
-        return getReplicaSet(files.quarantine.getReplica(name).getGroupId()).restoreReplica(name);
+        long groupId = files.quarantine.getReplica(name).getGroupId();
+        host.recoveryAuthority.requireRestorable(groupId);
+        return getReplicaSet(groupId).restoreReplica(name);
     }
 
     private ReplicaSet<?> getReplicaSet(long groupId) {

@@ -6,7 +6,6 @@ import com.worthwise.consensus.LocalReplicas;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
-import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.protocol.ControlMethods;
@@ -89,7 +88,11 @@ public final class ControllerService implements RoleService {
         haltIfMarkedAsLost();
         host.observeControllerMembership(seedHistory.readMembership());
         replicas = host.openControllerReplicas(new Factory(), seedGuard);
-        context.timeline().setControllerTermSource(() -> getReplicas().listStatuses().stream().mapToLong(ReplicaStatus::term).max().orElse(0));
+        context.timeline()
+                .setControllerTermSource(() -> getReplicas().listStatuses().stream()
+                        .mapToLong(ReplicaStatus::term)
+                        .max()
+                        .orElse(0));
         createSeedReplica();
         context.controllerLink().addParticipant(new MembershipFollower());
         registerLeaderHandler(ControlMethods.HEARTBEAT, ControllerLeader::handleHeartbeat);

@@ -85,6 +85,19 @@ final class TimelineCoordinator implements RecoveryAuthority {
         return abandonConflictingTimelines(cluster, dataLossAccepted);
     }
 
+    /** The sole voter of an abandoned recovery would lead at once, with a higher term and epoch than the current group. */
+    @Override
+    public void requireRestorable(long groupId) {
+        if (groupId == RaftHost.CONTROLLER_GROUP_ID
+                ? context.timeline().getStatus().getControllerRunning()
+                : context.router().canDisplaceOwner(groupId)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "cannot restore a replica of group " + groupId + ": it could displace a group of timeline "
+                            + Timelines.formatId(getOwnTimeline()) + ", and hide that group's acknowledged writes");
+        }
+    }
+
     @Override
     public CompletableFuture<?> startTimeline(String survivorAddress) {
         Timeline parent = getOwnTimeline();

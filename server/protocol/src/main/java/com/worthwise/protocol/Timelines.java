@@ -13,7 +13,9 @@ public final class Timelines {
     public static final Timeline ABANDONED_BEFORE_UPGRADE = createRoot(-2);
 
     /** The timeline of every cluster that a release without timelines founded. */
-    public static final Timeline INITIAL = createRoot(1).toBuilder().addAbandonedIds(ABANDONED_BEFORE_UPGRADE.getTimelineId()).build();
+    public static final Timeline INITIAL = createRoot(1).toBuilder()
+            .addAbandonedIds(ABANDONED_BEFORE_UPGRADE.getTimelineId())
+            .build();
 
     /** The timeline of a node that cannot read its own. No cluster has it, so the node stays out until it is adopted. */
     public static final Timeline UNREADABLE = createRoot(-1);

@@ -130,7 +130,9 @@ public final class NodeTimeline implements ControllerLink.Participant {
     public synchronized void observeStatus(TimelineStatus status) {
         Timeline other = status.getTimeline();
         if (revealsLegacyRecovery(status)) {
-            updateRecord(record.toBuilder().setTimeline(Timelines.ABANDONED_BEFORE_UPGRADE).setConflictingTimeline(Timelines.INITIAL));
+            updateRecord(record.toBuilder()
+                    .setTimeline(Timelines.ABANDONED_BEFORE_UPGRADE)
+                    .setConflictingTimeline(Timelines.INITIAL));
             LOGGER.error("not serving: {}", describeConflict());
         } else if (!Timelines.areDifferent(getTimeline(), other)) {
             recordConflict(status.getConflictingTimeline());
@@ -172,7 +174,9 @@ public final class NodeTimeline implements ControllerLink.Participant {
 
     /** An upgrade puts both sides of an earlier forced recovery on the initial timeline, where only their terms differ. */
     private boolean revealsLegacyRecovery(TimelineStatus status) {
-        if (joining || !getTimeline().equals(Timelines.INITIAL) || !status.getTimeline().equals(Timelines.INITIAL)) {
+        if (joining
+                || !getTimeline().equals(Timelines.INITIAL)
+                || !status.getTimeline().equals(Timelines.INITIAL)) {
             return false;
         }
         long ownTerm = controllerTermSource.getAsLong();

@@ -91,6 +91,16 @@ public final class PartitionRouter implements ControllerLink.Participant {
         return foreignPartitionIds.contains(route.getPartitionId()) || routeIndex.isSuperseded(route);
     }
 
+    /** Returns true if another partition has the keys of {@code partitionId}, and does not supersede it by its epoch. */
+    public synchronized boolean canDisplaceOwner(long partitionId) {
+        PartitionRoute route = routesById.get(partitionId);
+        if (route == null || routeIndex.isSuperseded(route)) {
+            return false;
+        }
+        PartitionRoute owner = findRoute(route.range.getStartKey());
+        return owner != null && owner.getPartitionId() != partitionId;
+    }
+
     List<Long> listKnownPartitionIds() {
         return List.copyOf(routesById.keySet());
     }

@@ -19,6 +19,9 @@ public interface RecoveryAuthority {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Throws REJECTED if a restored replica of {@code groupId} could displace a group of this node's timeline. */
+    default void requireRestorable(long groupId) {}
+
     /** Moves this node, and those that the controller's survivor at {@code survivorAddress} reaches, to a new timeline. */
     default CompletableFuture<?> startTimeline(String survivorAddress) {
         return CompletableFuture.completedFuture(true);

@@ -77,10 +77,13 @@ public final class PullServer {
         // An owner with fewer recoveries would wait for an applied version that its log never reaches.
         // One with more would fence this replica for good, if an operator has abandoned its timeline.
         long epoch = replica.getShard().getEpoch();
-        if (request.getOwnerEpoch() > 0 && PartitionEpochs.getRecoveryCount(epoch) != PartitionEpochs.getRecoveryCount(request.getOwnerEpoch())) {
+        if (request.getOwnerEpoch() > 0
+                && PartitionEpochs.getRecoveryCount(epoch)
+                        != PartitionEpochs.getRecoveryCount(request.getOwnerEpoch())) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
-                    "the peer has epoch=" + epoch + ", which counts other forced recoveries than ownerEpoch=" + request.getOwnerEpoch());
+                    "the peer has epoch=" + epoch + ", which counts other forced recoveries than ownerEpoch="
+                            + request.getOwnerEpoch());
         }
         WaitingPull pull = new WaitingPull(request);
         replica.getLoop().execute(() -> acceptPull(pull));

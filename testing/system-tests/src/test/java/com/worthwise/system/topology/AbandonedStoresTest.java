@@ -79,7 +79,9 @@ class AbandonedStoresTest {
             }
             for (String mode : List.of("vector", "keyword", "hybrid")) {
                 Reply abandoned = split.operator.sendRequest(
-                        "POST", "/v1/workspaces/w1/search", Map.of("query", split.textsByWorkspace.get("w1").split(" ", 2)[0], "mode", mode));
+                        "POST",
+                        "/v1/workspaces/w1/search",
+                        Map.of("query", split.textsByWorkspace.get("w1").split(" ", 2)[0], "mode", mode));
                 assertThat(abandoned.status()).isIn(200, 503);
                 assertThat(abandoned.parseTree().path("hits"))
                         .as("mode=%s %s", mode, abandoned.parseTree())

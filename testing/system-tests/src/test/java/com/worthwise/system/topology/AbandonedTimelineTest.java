@@ -3,12 +3,24 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.consensus.message.QuarantineRequest;
+import com.worthwise.consensus.message.QuarantinedReplica;
+import com.worthwise.consensus.replica.ConsensusMethods;
+import com.worthwise.protocol.PartitionEpochs;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection.Reply;
-import com.worthwise.runtime.settings.Settings;import com.worthwise.simulator.SimulatedNode; import java.util.Comparator;
+import com.worthwise.vector.embedding.PullServer;
+import com.worthwise.vector.message.PullVectorsRequest;
 import java.time.Duration;
-import java.util.List;import com.worthwise.consensus.message.QuarantineRequest;import com.worthwise.consensus.message.QuarantinedReplica;import com.worthwise.consensus.replica.ConsensusMethods;import com.worthwise.protocol.TimelineMethods;import com.worthwise.protocol.message.AdoptNodeRequest;import java.util.TreeMap;import com.worthwise.protocol.PartitionEpochs;import com.worthwise.protocol.message.HeartbeatRequest;import com.worthwise.vector.embedding.PullServer;import com.worthwise.vector.message.PullVectorsRequest;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -28,12 +40,16 @@ class AbandonedTimelineTest {
     void ownerOfTheAbandonedTimelineFencesNoVectorReplica() {
         startCluster(3, "10m");
         Map<Long, String> addressesByReplicaId = new TreeMap<>();
-        PullVectorsRequest.Builder probe = PullVectorsRequest.newBuilder().setOwnerEpoch(PartitionEpochs.FORCED_RECOVERY_INCREMENT + 1);
+        PullVectorsRequest.Builder probe =
+                PullVectorsRequest.newBuilder().setOwnerEpoch(PartitionEpochs.FORCED_RECOVERY_INCREMENT + 1);
         cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
             if (message.payload() instanceof PullVectorsRequest pull) {
                 probe.setModelIdentity(pull.getModelIdentity());
-            } else if (message.payload() instanceof HeartbeatRequest heartbeat && message.sender().startsWith("vector")) {
-                heartbeat.getStoreReplicasList().forEach(status -> addressesByReplicaId.put(status.getReplicaId(), message.sender()));
+            } else if (message.payload() instanceof HeartbeatRequest heartbeat
+                    && message.sender().startsWith("vector")) {
+                heartbeat
+                        .getStoreReplicasList()
+                        .forEach(status -> addressesByReplicaId.put(status.getReplicaId(), message.sender()));
             }
             deliver.accept(message.payload());
         });
@@ -44,7 +60,11 @@ class AbandonedTimelineTest {
         assertThat(probe.getModelIdentity()).isNotEmpty();
 
         SimulatedNode sender = cluster.getSimulation().startNode("prober:1", Settings.DEFAULTS);
-        addressesByReplicaId.forEach((replicaId, address) -> sender.getTransport().send(address, PullServer.PULL_VECTORS, probe.setReplicaId(replicaId).build()));
+        addressesByReplicaId.forEach((replicaId, address) -> sender.getTransport()
+                .send(
+                        address,
+                        PullServer.PULL_VECTORS,
+                        probe.setReplicaId(replicaId).build()));
         cluster.waitFor(Duration.ofSeconds(1));
         split.writePages(1);
 
@@ -76,7 +96,8 @@ class AbandonedTimelineTest {
         List<String> lostNames = forkBeforeUpgrade(declaredCount);
 
         assertThat(lostNames)
-                .allSatisfy(name -> assertThat(cluster.getNode(name).describeTimelineConflict()).contains("--adopt-node"));
+                .allSatisfy(name -> assertThat(cluster.getNode(name).describeTimelineConflict())
+                        .contains("--adopt-node"));
         assertThat(cluster.getNode(split.leaderName).isReadyForRequests()).isTrue();
         split.writePages(1);
 
@@ -95,7 +116,9 @@ class AbandonedTimelineTest {
 
         assertThatThrownBy(() -> split.adoptNode(lostNames.getFirst(), "text-1", true))
                 .hasMessageContaining("empty data directory");
-        List<String> emptiedNames = listOtherNodes().stream().filter(name -> !lostNames.contains(name)).toList();
+        List<String> emptiedNames = listOtherNodes().stream()
+                .filter(name -> !lostNames.contains(name))
+                .toList();
         emptiedNames.forEach(cluster::killNode);
         emptiedNames.forEach(cluster::emptyDisk);
         startNodes(emptiedNames);
@@ -112,8 +135,11 @@ class AbandonedTimelineTest {
         startNodes(split.followerNames);
         String adoptedName = split.followerNames.getFirst();
         SimulatedNode sender = cluster.getSimulation().startNode("sender:1", Settings.DEFAULTS);
-        sender.getTransport().send(SimulatedCluster.getAddress(split.leaderName), TimelineMethods.ADOPT_NODE,
-                AdoptNodeRequest.newBuilder().setNode(adoptedName).build());
+        sender.getTransport()
+                .send(
+                        SimulatedCluster.getAddress(split.leaderName),
+                        TimelineMethods.ADOPT_NODE,
+                        AdoptNodeRequest.newBuilder().setNode(adoptedName).build());
         cluster.waitFor(Duration.ofMillis(500));
         for (int step = 0; quarantineStarted && step < 50_000 && !hasQuarantinedReplica(adoptedName); step++) {
             cluster.waitFor(Duration.ofMillis(1));
@@ -146,28 +172,37 @@ class AbandonedTimelineTest {
     }
 
     @Test
-    void restoredReplicaOfAnAbandonedRecoveryTakesNoKeyAndIsKept() {
+    void replicaOfAnAbandonedRecoveryIsKeptButNotRestored() {
         startCluster(3, "5s");
         Map<String, String> oldTextsByWorkspace = Map.copyOf(split.textsByWorkspace);
         recoverAtLeader();
         startNodes(split.followerNames);
         split.adoptNode(split.followerNames.getFirst(), split.leaderName, true);
-        listOtherNodes().stream().filter(name -> !split.followerNames.contains(name)).forEach(name -> split.adoptNode(split.followerNames.getFirst(), name, true));
+        listOtherNodes().stream()
+                .filter(name -> !split.followerNames.contains(name))
+                .forEach(name -> split.adoptNode(split.followerNames.getFirst(), name, true));
         split.textsByWorkspace.putAll(oldTextsByWorkspace);
         split.assertPagesReadable();
         split.writePages(1);
 
-        restorePartitionReplica(split.leaderName);
+        assertThatThrownBy(() -> restorePartitionReplica(split.leaderName)).hasMessageContaining("could displace");
 
         assertRestoredReplicaHasNoEffect(split.leaderName);
     }
 
     private void restorePartitionReplica(String name) {
-        QuarantinedReplica replica = cluster.callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance())
-                .getReplicasList().getLast();
+        QuarantinedReplica replica = cluster.callNode(
+                        name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance())
+                .getReplicasList()
+                .getLast();
         restoredPartitionId = replica.getGroupId();
         assertThat(restoredPartitionId).isPositive();
-        cluster.callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.newBuilder().setRestoredName(replica.getName()).build());
+        cluster.callNode(
+                name,
+                ConsensusMethods.MANAGE_QUARANTINE,
+                QuarantineRequest.newBuilder()
+                        .setRestoredName(replica.getName())
+                        .build());
     }
 
     private void assertRestoredReplicaHasNoEffect(String name) {
@@ -175,7 +210,8 @@ class AbandonedTimelineTest {
         cluster.listNodes("gateway").forEach(cluster::killNode);
         startNodes(cluster.listNodes("gateway"));
         split.assertPagesReadable();
-        assertThat(split.listPaths(name)).anyMatch(path -> path.matches("raft/(state|quarantine)/" + restoredPartitionId + "\\b.*"));
+        assertThat(split.listPaths(name))
+                .anyMatch(path -> path.matches("raft/(state|quarantine)/" + restoredPartitionId + "\\b.*"));
     }
 
     private boolean hasQuarantinedReplica(String name) {
@@ -191,15 +227,19 @@ class AbandonedTimelineTest {
         }
         cluster.waitFor(Duration.ofSeconds(40));
         split.writePages(1);
-        List<String> lostNames = listOtherNodes().stream().filter(cluster.listNodes("log")::contains).toList();
+        List<String> lostNames = listOtherNodes().stream()
+                .filter(cluster.listNodes("log")::contains)
+                .toList();
         lostNames.stream()
                 .sorted(Comparator.comparing(name -> !split.followerNames.contains(name)))
                 .limit(declaredCount)
                 .forEach(name -> split.recoverWithDataLoss(split.leaderName, name));
-        List<String> names = Stream.concat(Stream.of(split.leaderName), listOtherNodes().stream()).toList();
+        List<String> names = Stream.concat(Stream.of(split.leaderName), listOtherNodes().stream())
+                .toList();
         names.forEach(cluster::killNode);
         for (String name : names) {
-            SimulatedNode node = cluster.getSimulation().startNode(SimulatedCluster.getAddress(name), Settings.DEFAULTS);
+            SimulatedNode node =
+                    cluster.getSimulation().startNode(SimulatedCluster.getAddress(name), Settings.DEFAULTS);
             List.of("timeline", "timeline.spare").forEach(node.getDisk()::deletePath);
             node.kill();
         }
@@ -242,7 +282,8 @@ class AbandonedTimelineTest {
     private void assertPagesSearchable() {
         cluster.waitFor(Duration.ofSeconds(30));
         split.textsByWorkspace.forEach((workspaceId, text) -> {
-            Reply reply = split.operator.sendRequest("POST", "/v1/workspaces/" + workspaceId + "/search", Map.of("query", text));
+            Reply reply = split.operator.sendRequest(
+                    "POST", "/v1/workspaces/" + workspaceId + "/search", Map.of("query", text));
             assertThat(reply.parseTree().at("/hits/0/text").asText())
                     .as("%s %s", workspaceId, reply.parseTree())
                     .isNotEmpty()

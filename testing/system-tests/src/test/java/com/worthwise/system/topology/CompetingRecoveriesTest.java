@@ -352,9 +352,11 @@ class CompetingRecoveriesTest {
         long version = split.writePage("w0");
 
         for (int attempt = 0; attempt < 10; attempt++) {
-            Reply reply = split.operator.sendRequest("POST", "/v1/workspaces/w0/search", Map.of("query", abandonedText));
+            Reply reply =
+                    split.operator.sendRequest("POST", "/v1/workspaces/w0/search", Map.of("query", abandonedText));
             assertThat(reply.status()).isIn(200, 503);
-            assertThat(reply.parseTree().path("hits")).allMatch(hit -> hit.path("version").asLong() == version);
+            assertThat(reply.parseTree().path("hits"))
+                    .allMatch(hit -> hit.path("version").asLong() == version);
             cluster.waitFor(Duration.ofMillis(200));
         }
         assertPageBecomesSearchable();

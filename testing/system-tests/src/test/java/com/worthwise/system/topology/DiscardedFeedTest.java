@@ -3,20 +3,28 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.Operation;
+import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.message.JoinTimelineRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a forced recovery, the stores reach both the recovered log node and those that it has declared lost. */
 class DiscardedFeedTest {
     private final SplitCluster split = new SplitCluster(3, Map.of());
     private final SimulatedCluster cluster = split.cluster;
 
-    @Test
-    void resetStoresFetchNoDiscardedVersionFromTheLostNodes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetStoresFetchNoDiscardedVersionFromTheLostNodes(boolean earlierRelease) {
+        if (earlierRelease) {
+            recoverAsAnEarlierRelease();
+        }
         String survivorName = split.followerNames.getFirst();
         List<String> lostNames = List.of(split.leaderName, split.followerNames.getLast());
         String survivorAddress = SimulatedCluster.getAddress(survivorName);
@@ -36,7 +44,9 @@ class DiscardedFeedTest {
         lostNames.forEach(cluster::resumeNode);
         cluster.waitFor(Duration.ofSeconds(3));
         otherNames.forEach(cluster::resumeNode);
-        otherNames.forEach(name -> split.adoptNode(survivorName, name, false));
+        if (!earlierRelease) {
+            otherNames.forEach(name -> split.adoptNode(survivorName, name, false));
+        }
         cluster.waitFor(Duration.ofSeconds(12));
 
         lostNames.forEach(cluster::destroyNode);
@@ -47,5 +57,23 @@ class DiscardedFeedTest {
                 .result();
         assertThat(verification.checkedDocumentCount()).isEqualTo(split.textsByWorkspace.size());
         assertThat(verification.countDifferences()).isZero();
+    }
+
+    /** A forced recovery then keeps the timeline and the partition's ID, so the lost nodes still answer the stores. */
+    private void recoverAsAnEarlierRelease() {
+        cluster.getSimulation()
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        switch (message.payload()) {
+                            case PartitionReplacement replacement ->
+                                replacement.toBuilder()
+                                        .setNewPartitionId(replacement.getPartitionId())
+                                        .build();
+                            case JoinTimelineRequest join ->
+                                join.toBuilder()
+                                        .setTimeline(Timelines.createRoot(join.getExpectedTimelineId()))
+                                        .build();
+                            default -> message.payload();
+                        }));
     }
 }
