@@ -31,4 +31,5 @@ both replicas shows it. That time now stands for the earliest change that the re
 
 The new test of a rolling restart found a lag that was 5 ms too low. A new leader added 20 ms for the delay of its last entry, but the commit index can wait 25 ms for
 `raft.follower_linger`. The margin now includes that setting.
-A store's estimate of a downtime was then 58 ms short despite its margin of 1.5 s. A margin of 2.5 s for all clocks overstated the lag by 5.6 s, so only that estimate has it.
+Another test was then 58 ms short despite the margin of 1.5 s for a report. A margin of 2.5 s overstated other lags by 5.6 s. Giving it to the store's monotonic estimate alone
+was a wrong guess, and changed nothing. A trace showed a wall clock reading that was 1.56 s old, because a report was resent for up to 2.5 s. It now expires within the margin.

@@ -17,7 +17,9 @@ final class ReportSender {
     private static final long COLLECTION_INTERVAL_MILLIS = 25;
 
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A report carries clock readings, for whose age the leader allows 1.5 s. That includes the batched attempt. */
+    private static final Duration TIMEOUT = Duration.ofMillis(900);
 
     private final LongConsumer latencyListener;
     private final Clock clock;

@@ -23,11 +23,8 @@ public final class LogClock {
     /** With the follower linger, covers the delay between stamping a command and applying it here, so that a failover loses no time. */
     private static final long TAKEOVER_MARGIN_MILLIS = 20;
 
-    /** A store's estimate is too low by up to 1 s between idle ticks, 1 s of an idle poll, and the delay of its report. */
-    private static final long REPORT_DELAY_MARGIN_MILLIS = 2500;
-
-    /** Covers the delay of the message that carries a wall clock. */
-    private static final long WALL_CLOCK_MARGIN_MILLIS = 1500;
+    /** Covers the delays of the feed and of the report, by which a store's estimate is too low. */
+    private static final long REPORT_DELAY_MARGIN_MILLIS = 1500;
 
     private final Clock clock;
     private final Duration followerLinger;
@@ -104,15 +101,11 @@ public final class LogClock {
 
     private void lengthenDowntime(long wallClockMillis, long minLogTimeMillis) {
         if (wallClockOffsetMillis != 0) {
-            observeEstimate(wallClockMillis + wallClockOffsetMillis, WALL_CLOCK_MARGIN_MILLIS);
-            observeEstimate(minLogTimeMillis, REPORT_DELAY_MARGIN_MILLIS);
-        }
-    }
-
-    private void observeEstimate(long logTimeMillis, long marginMillis) {
-        long observedOffsetMillis = logTimeMillis - clock.getMonotonicMillis();
-        if (observedOffsetMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
-            raiseOffset(observedOffsetMillis + marginMillis);
+            long observedOffsetMillis =
+                    Math.max(minLogTimeMillis, wallClockMillis + wallClockOffsetMillis) - clock.getMonotonicMillis();
+            if (observedOffsetMillis > offsetMillis + TAKEOVER_MARGIN_MILLIS) {
+                raiseOffset(observedOffsetMillis + REPORT_DELAY_MARGIN_MILLIS);
+            }
         }
     }
 
