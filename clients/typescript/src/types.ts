@@ -157,6 +157,7 @@ export type Store = "log" | "text" | "metadata" | "vector";
 
 export interface ClusterStatus {
   nodes: { name: string; roles: (Store | "gateway")[]; state: string; quarantined_replicas: string[] }[];
+  failure_domains: { name: string; survives_loss: boolean; detail: string | null }[];
   shards: {
     store: Store;
     shard_id: string | number;

@@ -32,6 +32,10 @@ public final class ControlSettings {
             "Time without a heartbeat after which a node is down and its vector shards get new embedding owners.");
     public static final Setting<Duration> REPAIR_DELAY = Setting.ofDuration(
             "repair.delay", "30s", "Time for which a node is down before its replicas are replaced on other nodes.");
+    public static final Setting<Duration> REPAIR_DOMAIN_DELAY = Setting.ofDuration(
+            "repair.domain_delay",
+            "1h",
+            "Replaces a shorter repair.delay for the nodes of a named failure domain with several nodes that is down as a whole.");
     public static final Setting<Duration> BALANCE_DELAY = Setting.ofDuration(
             "balance.delay",
             "5s",
@@ -93,6 +97,7 @@ public final class ControlSettings {
             INITIAL_PARTITION_COUNT,
             FAILURE_TIMEOUT,
             REPAIR_DELAY,
+            REPAIR_DOMAIN_DELAY,
             BALANCE_DELAY,
             SPREAD_DELAY,
             LOAD_WINDOW,

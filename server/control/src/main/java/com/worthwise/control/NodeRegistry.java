@@ -47,6 +47,7 @@ final class NodeRegistry {
     private final long balanceDelayMillis;
     private final long loadWindowMillis;
     private final SlowNodeDetector slowNodeDetector;
+    private final DomainOutageDetector outageDetector;
     private final NavigableMap<String, TrackedNode> nodesByAddress = new TreeMap<>();
     private final Map<String, TrackedNode> nodesByName = new HashMap<>();
     private final Set<String> downAddresses = new HashSet<>();
@@ -58,6 +59,10 @@ final class NodeRegistry {
         balanceDelayMillis = context.settings.get(ControlSettings.BALANCE_DELAY).toMillis();
         loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
         slowNodeDetector = new SlowNodeDetector(SLOW_WINDOW_COUNT * loadWindowMillis);
+        outageDetector = new DomainOutageDetector(
+                context.limits.failureTimeoutMillis(),
+                repairDelayMillis,
+                context.settings.get(ControlSettings.REPAIR_DOMAIN_DELAY).toMillis());
         for (NodeRecord record : context.state.getNodes()) {
             if (!record.getDrained()) {
                 addNode(new TrackedNode(record.getNode()));
@@ -104,6 +109,7 @@ final class NodeRegistry {
         replaceDescriptor(node, descriptor);
         node.reported = true;
         node.heartbeatMillis = nowMillis;
+        node.repairDeferredUntilMillis = 0;
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
@@ -199,13 +205,15 @@ final class NodeRegistry {
         return report != null && report.status().getState() == StoreReplicaStatus.State.SERVING;
     }
 
+    /** Only these views tell {@link Health#DEFERRED} from {@link Health#LOST}. A drain ends the deferral. */
     List<NodeView> createViews(Set<String> drainingAddresses) {
+        outageDetector.deferRepairs(getNodes(), context.getNowMillis());
         return nodesByAddress.values().stream()
                 .map(node -> new NodeView(
                         node.descriptor.getAddress(),
                         node.descriptor.getRolesList(),
                         node.descriptor.getFailureDomain(),
-                        getHealth(node),
+                        isRepairDeferred(node, drainingAddresses) ? Health.DEFERRED : getHealth(node),
                         drainingAddresses.contains(node.descriptor.getAddress()),
                         node.freeDiskBytes,
                         node.totalDiskBytes))
@@ -269,6 +277,12 @@ final class NodeRegistry {
             return nowMillis < node.slowUntilMillis ? Health.SLOW : Health.STABLE;
         }
         return node.returnedFromLoss ? Health.RETURNED : Health.UP;
+    }
+
+    private boolean isRepairDeferred(TrackedNode node, Set<String> drainingAddresses) {
+        return getHealth(node) == Health.LOST
+                && context.getNowMillis() <= node.repairDeferredUntilMillis
+                && !drainingAddresses.contains(node.descriptor.getAddress());
     }
 
     private void addNode(TrackedNode node) {

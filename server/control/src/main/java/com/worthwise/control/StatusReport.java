@@ -2,10 +2,11 @@ package com.worthwise.control;
 
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.planner.ClusterView.GroupView;
-import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.MemberView;
+import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.control.planner.Transitions;
+import com.worthwise.control.planner.VoterPlacement;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;
@@ -17,6 +18,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +34,8 @@ final class StatusReport {
     private final NodeRegistry registry;
     private final OperationManager operations;
     private final TimelineMonitor timelines;
+    private final List<NodeView> nodes;
+    private final DomainLossReport domainLosses;
     private final ClusterStatus.Builder status = ClusterStatus.newBuilder();
 
     StatusReport(ClusterObserver cluster, OperationManager operations, TimelineMonitor timelines) {
@@ -39,6 +43,8 @@ final class StatusReport {
         this.cluster = cluster;
         this.operations = operations;
         registry = cluster.registry();
+        nodes = registry.createViews(operations.listDrainingAddresses());
+        domainLosses = new DomainLossReport(nodes);
     }
 
     /** Returns all nodes, and the shards of {@code partitions} that overlap {@code range}, by store and key. */
@@ -62,7 +68,7 @@ final class StatusReport {
                 }
             }
         }
-        return status.build();
+        return status.addAllFailureDomains(domainLosses.listDomains()).build();
     }
 
     private void addNodes() {
@@ -106,6 +112,7 @@ final class StatusReport {
                 .setRange(partition.location.getRange())
                 .setLeaderName(group.leaderAddress().isEmpty() ? "" : registry.getName(group.leaderAddress()))
                 .setWritesPerSecond(partition.group.getStatus().getWritesPerSecond());
+        List<String> servingAddresses = new ArrayList<>();
         for (MemberView member : group.members()) {
             ClusterStatus.ShardReplica.Builder replica =
                     shard.addReplicasBuilder().setNodeName(registry.getName(member.getAddress()));
@@ -120,7 +127,11 @@ final class StatusReport {
                         .setLogIndex(report.status().getLogIndex())
                         .setSizeBytes(report.status().getSizeBytes());
             }
+            if (replica.getState().equals("serving")) {
+                servingAddresses.add(member.getAddress());
+            }
         }
+        domainLosses.requireMajority("log partition " + partition.partitionId, group, servingAddresses);
         addMembershipChange(group, PlannerLimits.getReplicationFactor(Role.LOG));
     }
 
@@ -141,11 +152,17 @@ final class StatusReport {
     }
 
     private void addController() {
-        long logNodeCount = registry.createViews(operations.listDrainingAddresses()).stream()
-                .filter(node -> node.roles().contains(Role.LOG) && !node.draining() && node.health() != Health.LOST)
-                .count();
-        addMembershipChange(
-                cluster.controllerGroup().createView(registry), PlannerLimits.getControllerVoterCount(logNodeCount));
+        GroupView group = cluster.controllerGroup().createView(registry);
+        addMembershipChange(group, VoterPlacement.countControllerVoters(nodes));
+        domainLosses.requireMajority(
+                "the controller",
+                group,
+                group.members().stream()
+                        .filter(member -> !member.learner()
+                                && member.caughtUp()
+                                && registry.getHealth(member.getAddress()).isUp())
+                        .map(MemberView::getAddress)
+                        .toList());
         cluster.context()
                 .group
                 .getMembership()
@@ -196,6 +213,12 @@ final class StatusReport {
                 .setEpoch(descriptor.getEpoch())
                 .setRange(descriptor.getRange())
                 .setLeaderName(ownerAddress.isEmpty() ? "" : registry.getName(ownerAddress));
+        domainLosses.requireReplica(
+                ShardTables.formatRole(descriptor.getStore()) + " shard " + descriptor.getShardId(),
+                descriptor.getReplicasList().stream()
+                        .filter(registry::isServing)
+                        .map(Replica::getAddress)
+                        .toList());
         for (Replica member : descriptor.getReplicasList()) {
             ClusterStatus.ShardReplica.Builder replica =
                     shard.addReplicasBuilder().setNodeName(registry.getName(member.getAddress()));

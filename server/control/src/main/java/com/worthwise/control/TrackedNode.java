@@ -23,6 +23,8 @@ final class TrackedNode {
     long returnMillis;
     long stableAtMillis;
     long slowUntilMillis;
+    /** Set by {@link DomainOutageDetector}, and reset to 0 by a heartbeat. */
+    long repairDeferredUntilMillis;
 
     /** The time between heartbeats beyond their interval, plus the delay that each one reports. */
     final SlowNodeDetector.Delays delays = new SlowNodeDetector.Delays();

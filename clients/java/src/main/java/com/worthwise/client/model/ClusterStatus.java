@@ -5,10 +5,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, the shards (log partitions included) and the running operations. */
-public record ClusterStatus(List<Node> nodes, List<Shard> shards, List<Operation> operations) {
+public record ClusterStatus(
+        List<Node> nodes, List<Shard> shards, List<Operation> operations, List<FailureDomain> failureDomains) {
     public ClusterStatus {
         operations = operations == null ? List.of() : operations;
+        failureDomains = failureDomains == null ? List.of() : failureDomains;
     }
+
+    /** Unless the cluster would keep serving without this domain, {@code detail} names one component that would not. */
+    public record FailureDomain(
+            String name, boolean survivesLoss, @Nullable String detail) {}
 
     /** {@code modelMismatch} is null unless the node embeds nothing, because its model is not that of the stored vectors. */
     public record Node(

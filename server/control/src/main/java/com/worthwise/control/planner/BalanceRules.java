@@ -42,10 +42,11 @@ final class BalanceRules {
         List<NodeLoad> heaviestFirst = pool.listAvailableNodes().stream()
                 .sorted(NodeLoad.FEWEST_REPLICAS_FIRST.reversed())
                 .toList();
+        boolean domainOutage = pool.hasDomainOutage();
         for (NodeLoad source : heaviestFirst) {
             if (pool.isDiskLow(source)) {
                 relieveDisk(source);
-            } else if (!pool.isRepairing() && (round.view.overloaded() || !spreadSiblings(source))) {
+            } else if (!domainOutage && !pool.isRepairing() && (round.view.overloaded() || !spreadSiblings(source))) {
                 balanceCount(source);
             }
         }

@@ -41,8 +41,14 @@ public record ClusterView(
         /** Up after it was lost, and not yet stable. Its unfinished repairs are cancelled. */
         RETURNED,
         DOWN,
+        /** Down for the repair delay in an outage of its whole failure domain. It keeps its replicas. */
+        DEFERRED,
         /** Down for the repair delay. */
         LOST;
+
+        boolean isPastRepairDelay() {
+            return this == DEFERRED || this == LOST;
+        }
 
         public boolean isUp() {
             return this == STABLE || this == UP || this == SLOW || this == RETURNED;
@@ -56,7 +62,12 @@ public record ClusterView(
             Health health,
             boolean draining,
             long freeDiskBytes,
-            long totalDiskBytes) {}
+            long totalDiskBytes) {
+        /** Returns {@code failureDomain}, or {@code address} if that is empty. */
+        public String getDomain() {
+            return failureDomain.isEmpty() ? address : failureDomain;
+        }
+    }
 
     /**
      * A Raft group: a partition or the controller.

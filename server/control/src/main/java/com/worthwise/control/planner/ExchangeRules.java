@@ -162,7 +162,11 @@ final class ExchangeRules {
     }
 
     private boolean isPoolSteady() {
-        if (round.view.overloaded() || pool.isRepairing() || pool.isImporting() || round.isSplitting(pool.role)) {
+        if (round.view.overloaded()
+                || pool.hasDomainOutage()
+                || pool.isRepairing()
+                || pool.isImporting()
+                || round.isSplitting(pool.role)) {
             return false;
         }
         if (pool.role == Role.LOG) {

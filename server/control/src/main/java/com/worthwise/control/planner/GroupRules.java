@@ -90,8 +90,10 @@ final class GroupRules {
             return null;
         }
         return voters.stream()
-                .max(Comparator.<MemberView, Boolean>comparing(
-                                voter -> pool.getHealth(voter.getAddress()) == Health.LOST)
+                .max(Comparator.<MemberView, Boolean>comparing(voter -> !pool.hasForbiddenMajority(addresses.stream()
+                                .filter(address -> !address.equals(voter.getAddress()))
+                                .toList()))
+                        .thenComparing(voter -> pool.getHealth(voter.getAddress()) == Health.LOST)
                         .thenComparing(
                                 voter -> !pool.getHealth(voter.getAddress()).isUp())
                         .thenComparing(voter -> !pool.isRetained(voter.getAddress()))
@@ -112,9 +114,13 @@ final class GroupRules {
                         && pool.getHealth(voter.getAddress()).isUp())
                 .toList();
         // A healthy voter stays until all others are healthy, so that a move never reduces the group's redundancy.
+        // It does not wait for a lost voter that stays for its failure domain, whose repair follows this removal.
+        long expectedHealthyCount = voters.stream()
+                .filter(voter -> !voter.equals(leaving) && pool.getHealth(voter.getAddress()) != Health.LOST)
+                .count();
         if (leaving.caughtUp()
                 && pool.getHealth(leaving.getAddress()).isUp()
-                && healthyOthers.size() < voters.size() - 1) {
+                && healthyOthers.size() < Math.max(expectedHealthyCount, (voters.size() - 1) / 2 + 1)) {
             return;
         }
         if (!leaving.getAddress().equals(group.leaderAddress())) {
@@ -137,7 +143,10 @@ final class GroupRules {
         boolean repairObsolete = voters.size() >= pool.replicationFactor
                 && voters.stream().anyMatch(voter -> pool.hasReturned(voter.getAddress()))
                 && voters.stream().allMatch(voter -> voter.hasData() && pool.isRetained(voter.getAddress()));
-        if (repairObsolete || !pool.isRetained(learner.getAddress()) || learner.stalledMillis() > stallTimeoutMillis) {
+        if (repairObsolete
+                || pool.getHealth(learner.getAddress()).isPastRepairDelay()
+                || !pool.isRetained(learner.getAddress())
+                || learner.stalledMillis() > stallTimeoutMillis) {
             changeMembership(round, group, Action.REMOVE_MEMBER, learner);
         } else if (learner.caughtUp() && pool.getHealth(learner.getAddress()).isUp()) {
             changeMembership(round, group, Action.PROMOTE_LEARNER, learner);

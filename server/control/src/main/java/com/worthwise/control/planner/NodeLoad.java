@@ -81,7 +81,7 @@ final class NodeLoad {
 
     /** A node without a configured failure domain is a domain of its own. */
     String getDomain() {
-        return node.failureDomain().isEmpty() ? node.address() : node.failureDomain();
+        return node.getDomain();
     }
 
     /** Returns true if the node's replicas may stay on it. */

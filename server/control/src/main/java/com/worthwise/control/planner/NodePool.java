@@ -52,6 +52,7 @@ final class NodePool {
     private final DestinationIndex optionalDestinations = new DestinationIndex(NodeLoad.FEWEST_REPLICAS_FIRST);
     private final int retainedNodeCount;
     private final int maxReplicasPerDomain;
+    private final boolean domainMajorityForbidden;
     private boolean indexed;
     private boolean copying;
     private boolean repairing;
@@ -74,12 +75,15 @@ final class NodePool {
         List<NodeLoad> retained =
                 loads.values().stream().filter(NodeLoad::isRetained).toList();
         retainedNodeCount = retained.size();
-        maxReplicasPerDomain = computeDomainLimit(
+        int achievableLimit = computeDomainLimit(
                 replicationFactor,
                 retained.stream()
                         .filter(load -> !isDiskLow(load))
                         .collect(Collectors.groupingBy(NodeLoad::getDomain, Collectors.counting()))
                         .values());
+        domainMajorityForbidden = role == Role.LOG && VoterPlacement.isDomainMajorityForbidden(nodes);
+        maxReplicasPerDomain =
+                domainMajorityForbidden ? Math.min(achievableLimit, replicationFactor / 2) : achievableLimit;
     }
 
     /** Returns the lowest limit for one failure domain under which {@code replicaCount} replicas find nodes. */
@@ -119,6 +123,11 @@ final class NodePool {
     /** Returns true while a lost replica is replaced. Its node may yet return, so the final load is unknown. */
     boolean isRepairing() {
         return repairing;
+    }
+
+    /** Returns true while a node's repair is deferred. The other nodes then carry its traffic too. */
+    boolean hasDomainOutage() {
+        return loads.values().stream().anyMatch(load -> load.node.health() == Health.DEFERRED);
     }
 
     boolean isDraining() {
@@ -180,6 +189,15 @@ final class NodePool {
     boolean isDomainOverused(String address, List<String> addresses) {
         NodeLoad load = loads.get(address);
         return load != null && countInDomain(load.getDomain(), addresses) > maxReplicasPerDomain;
+    }
+
+    /** Returns true if one failure domain has a majority of {@code addresses}, and {@link VoterPlacement} forbids that. */
+    boolean hasForbiddenMajority(List<String> addresses) {
+        return domainMajorityForbidden
+                && addresses.stream()
+                        .map(loads::get)
+                        .anyMatch(load ->
+                                load != null && 2 * countInDomain(load.getDomain(), addresses) > addresses.size());
     }
 
     int getReplicaCount(String address) {

@@ -44,8 +44,7 @@ final class Round {
         for (Role role : List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR)) {
             pools.put(role, new NodePool(role, view.nodes(), limits));
         }
-        int controllerVoterCount =
-                PlannerLimits.getControllerVoterCount(getPool(Role.LOG).getRetainedNodeCount());
+        int controllerVoterCount = VoterPlacement.countControllerVoters(view.nodes());
         controllerPool = new NodePool(Role.LOG, controllerVoterCount, view.nodes(), limits);
         view.runningSteps().forEach(this::reserveSubject);
         view.pendingSplits().forEach(split -> splitSubjects.add(split.subject()));

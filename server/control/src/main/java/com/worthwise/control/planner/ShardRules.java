@@ -103,8 +103,11 @@ final class ShardRules {
 
     /** Returns why the new {@code replica} of a transition is given up, or null. */
     private static @Nullable String findProblem(Round round, NodePool pool, PartitionView partition, Replica replica) {
+        if (pool.getHealth(replica.getAddress()).isPastRepairDelay()) {
+            return "is lost";
+        }
         if (!pool.isRetained(replica.getAddress())) {
-            return pool.getHealth(replica.getAddress()) == Health.LOST ? "is lost" : "is draining";
+            return "is draining";
         }
         ReplicaView view = partition.replicas().get(replica.getReplicaId());
         if (!pool.getHealth(replica.getAddress()).isUp()
@@ -127,7 +130,11 @@ final class ShardRules {
         List<Replica> kept = new ArrayList<>(shard.getReplicasList());
         kept.removeIf(replica -> !pool.isRetained(replica.getAddress()));
         if (kept.size() >= pool.replicationFactor) {
-            return;
+            if (!kept.stream().allMatch(replica -> pool.getHealth(replica.getAddress()) == Health.DEFERRED)) {
+                return;
+            }
+            // No replica is reachable, and one new replica restores the service.
+            kept.removeLast();
         }
         List<String> excluded = new ArrayList<>(Transitions.listAddresses(shard.getReplicasList()));
         if (!pool.hasSourceCapacity(excluded, NodePool.Priority.REQUIRED)) {
@@ -169,7 +176,7 @@ final class ShardRules {
         outgoing.stream().limit(pool.replicationFactor - peers.size()).forEach(kept::add);
         String reason = outgoing.isEmpty()
                 ? "too few replicas"
-                : pool.getHealth(outgoing.getLast().getAddress()) == Health.LOST
+                : pool.getHealth(outgoing.getLast().getAddress()).isPastRepairDelay()
                         ? "a replica is lost"
                         : "a replica is draining";
         round.addShardStep(new Step.MoveShard(subject, shard, kept, newAddresses, reason), load);

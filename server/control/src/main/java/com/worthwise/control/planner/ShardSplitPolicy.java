@@ -35,6 +35,7 @@ final class ShardSplitPolicy {
     private final long medianAddedChunksPerSecond;
     private final long medianLoopMicrosPerSecond;
     private final long medianChunkCount;
+    private final boolean domainOutage;
 
     /** Of all stores of a node, since they share its cores. */
     private final double meanNodeMicrosPerSecond;
@@ -42,6 +43,7 @@ final class ShardSplitPolicy {
     ShardSplitPolicy(Round round, NodePool pool) {
         this.pool = pool;
         limits = round.limits;
+        domainOutage = pool.hasDomainOutage();
         fanOutLimit = new FanOutLimit(round, pool, 1);
         medianAddedChunksPerSecond = computeMedian(pool, ReplicaView::getAddedChunksPerSecond);
         medianChunkCount = computeMedian(pool, ReplicaView::chunkCount);
@@ -89,7 +91,7 @@ final class ShardSplitPolicy {
                     0,
                     chunkCount + " chunks, against a median of " + medianChunkCount + ", indicate a large workspace"));
         }
-        return measured ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
+        return measured && !domainOutage ? proposeSplitByLoad(set, partCount, importing) : Optional.empty();
     }
 
     /**

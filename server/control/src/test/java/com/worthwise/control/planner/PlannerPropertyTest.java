@@ -47,10 +47,14 @@ class PlannerPropertyTest {
                     runRounds(harness, random.nextInt(10));
                     harness.setHealth(address, Health.STABLE);
                 }
-                case 3 -> harness.drainNode(address);
+                case 3 -> {
+                    harness.drainNode(address);
+                    drainLostDomains(harness);
+                }
                 default -> {
                     // A second loss before this one is repaired could take a majority.
                     harness.setHealth(address, Health.LOST);
+                    drainLostDomains(harness);
                     harness.runUntilQuiet();
                 }
             }
@@ -63,8 +67,13 @@ class PlannerPropertyTest {
                 ? retained.size()
                 : countByDomain(harness, retained).size();
         assertThat(harness.createView(List.of()).pendingSplits()).isEmpty();
+        long voterCapacity = domainCount == 0 || retainedDomainCount < 3
+                ? retained.size()
+                : countByDomain(harness, retained).values().stream()
+                        .mapToLong(count -> Math.min(count, 2))
+                        .sum();
         assertThat(Transitions.listAddresses(harness.controller.voters))
-                .hasSize(retained.size() >= 5 ? 5 : 3)
+                .hasSize(voterCapacity >= 5 ? 5 : 3)
                 .isSubsetOf(retained);
         for (Role role : PlannerHarness.ROLES) {
             int replicaCount = PlannerLimits.getReplicationFactor(role);
@@ -112,6 +121,14 @@ class PlannerPropertyTest {
         Map<String, Long> leaderCounts = harness.model.partitions.values().stream()
                 .collect(Collectors.groupingBy(partition -> partition.leaderAddress, Collectors.counting()));
         assertThat(leaderCounts.values()).hasSize(2 * nodeCount).allMatch(count -> count >= 2 && count <= 4);
+    }
+
+    /** A domain without a retained node can keep its voters until an operator drains it. */
+    private static void drainLostDomains(PlannerHarness harness) {
+        Map<String, Long> retainedCounts = countByDomain(harness, listRetainedAddresses(harness));
+        List.copyOf(harness.nodes.values()).stream()
+                .filter(node -> !retainedCounts.containsKey(node.failureDomain()))
+                .forEach(node -> harness.drainNode(node.address()));
     }
 
     private static Map<String, Long> countByDomain(PlannerHarness harness, List<String> addresses) {

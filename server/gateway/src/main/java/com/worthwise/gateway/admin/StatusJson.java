@@ -26,6 +26,11 @@ final class StatusJson {
         }
         json.writeEndArray();
         JsonOutput.writeObjectsField(json, "nodes", status.getNodesList(), StatusJson::writeNode);
+        JsonOutput.writeObjectsField(json, "failure_domains", status.getFailureDomainsList(), (_, domain) -> {
+            json.writeStringField("name", domain.getName());
+            json.writeBooleanField("survives_loss", domain.getLossProblem().isEmpty());
+            writeOptionalName(json, "detail", domain.getLossProblem());
+        });
         JsonOutput.writeObjectsField(json, "shards", status.getShardsList(), StatusJson::writeShard);
         JsonOutput.writeObjectsField(json, "operations", status.getOperationsList(), StatusJson::writeOperation);
         JsonOutput.writeObjectsField(

@@ -32,9 +32,13 @@ final class LoadedCluster {
     }
 
     LoadedCluster(long seed, String topology, Map<String, String> settings, CheckedTraffic.Shape shape) {
+        this(seed, topology, settings, shape, 0);
+    }
+
+    LoadedCluster(long seed, String topology, Map<String, String> settings, CheckedTraffic.Shape shape, int zoneCount) {
         Map<String, String> allSettings = new TreeMap<>(Map.of("repair.delay", "4s"));
         allSettings.putAll(settings);
-        cluster = new SimulatedCluster(seed, topology, allSettings);
+        cluster = new SimulatedCluster(seed, topology, allSettings, zoneCount);
         operator = cluster.getOperator();
         List<String> workspaceIds =
                 IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();

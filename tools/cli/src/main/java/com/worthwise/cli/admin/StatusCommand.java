@@ -53,7 +53,11 @@ public final class StatusCommand extends ClientCommand {
         status.nodes()
                 .forEach(node ->
                         node.quarantinedReplicas().forEach(name -> quarantined.add(List.of(name, node.name()))));
-        return Stream.of(nodes, shards, operations, quarantined)
+        List<List<String>> domains = new ArrayList<>(List.of(List.of("FAILURE_DOMAIN", "CLUSTER_SURVIVES_LOSS")));
+        status.failureDomains()
+                .forEach(domain ->
+                        domains.add(List.of(domain.name(), domain.survivesLoss() ? "yes" : "no: " + domain.detail())));
+        return Stream.of(nodes, domains, shards, operations, quarantined)
                         .filter(table -> table.size() > 1)
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
