@@ -25,6 +25,7 @@
     <module>server/store</module>
     <module>server/index</module>
     <module>server/vector</module>
+    <module>server/backup</module>
     <module>server/gateway</module>
     <module>server/node</module>
     <module>clients/java</module>

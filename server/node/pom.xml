@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
       <artifactId>worthwise-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

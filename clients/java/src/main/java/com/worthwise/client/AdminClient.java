@@ -4,8 +4,10 @@ import static com.worthwise.client.ApiRequest.encodeComponent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.ApiKey;
+import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
+import com.worthwise.client.model.RestoreRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,25 @@ public final class AdminClient {
         return startOperation("drains", Map.of("node", nodeName), false);
     }
 
+    public BackupStatus getBackupStatus() {
+        return gateways.sendRequest(ApiRequest.ofRead("/v1/admin/backup"), BackupStatus.class);
+    }
+
+    /** Starts an operation that ends when all that is acknowledged or embedded now is in the backup. */
+    public String startBackupFlush() {
+        return startOperation("backup/flushes", Map.of(), true);
+    }
+
+    /** Starts to check every object of the backup at {@code url}, or of the cluster's own if it is null. */
+    public String startBackupVerification(@Nullable String url) {
+        return startOperation("backup/verifications", url == null ? Map.of() : Map.of("from", url), true);
+    }
+
+    /** Starts a restore, or continues one that was interrupted. */
+    public String startRestore(RestoreRequest request) {
+        return startOperation("restores", request, request.workspaceId() == null);
+    }
+
     public Operation getOperation(String operationId) {
         return gateways.sendRequest(
                 ApiRequest.ofRead("/v1/admin/operations/" + encodeComponent(operationId)), Operation.class);
@@ -96,7 +117,7 @@ public final class AdminClient {
                 JsonNode.class);
     }
 
-    private String startOperation(String collection, Map<String, String> body, boolean idempotent) {
+    private String startOperation(String collection, Object body, boolean idempotent) {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
                         StartedOperation.class)

@@ -240,6 +240,12 @@ final class OperationManager {
                     throw createRejection("store is " + ShardTables.formatRole(split.getStore())
                             + ": expected log, text, metadata or vector");
                 }
+                if (split.getSplitKeysCount() > 0) {
+                    yield createRecord("split", "waiting to start")
+                            .setSplit(SplitProgress.newBuilder()
+                                    .setStore(split.getStore())
+                                    .addAllSplitKeys(split.getSplitKeysList()));
+                }
                 if (split.getWorkspaceKey().isEmpty()) {
                     throw createRejection("a split needs a workspace");
                 }

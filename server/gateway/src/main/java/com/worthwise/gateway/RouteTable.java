@@ -1,6 +1,7 @@
 package com.worthwise.gateway;
 
 import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.admin.BackupApi;
 import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.document.BatchApi;
@@ -188,6 +189,11 @@ final class RouteTable {
         admin.addRoute("admin", "POST", "/v1/admin/compactions", cluster::startCompaction);
         admin.addRoute("admin", "POST", "/v1/admin/drains", cluster::startDrain);
         admin.addRoute("admin", "GET", "/v1/admin/operations/{operation_id}", cluster::getOperation);
+        BackupApi backup = cluster.createBackupApi();
+        admin.addRoute("admin", "GET", "/v1/admin/backup", backup::getBackup);
+        admin.addRoute("admin", "POST", "/v1/admin/backup/flushes", backup::startFlush);
+        admin.addRoute("admin", "POST", "/v1/admin/backup/verifications", backup::startVerification);
+        admin.addRoute("admin", "POST", "/v1/admin/restores", backup::startRestore);
         admin.addRoute("admin", "POST", "/v1/admin/keys", keys::createKey);
         admin.addRoute("admin", "GET", "/v1/admin/keys", keys::listKeys);
         admin.addRoute("admin", "DELETE", "/v1/admin/keys/{key_id}", keys::revokeKey);

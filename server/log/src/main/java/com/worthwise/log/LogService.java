@@ -16,6 +16,8 @@ import com.worthwise.log.state.CopyReader;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.backup.BackupMethods;
+import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
@@ -158,12 +160,25 @@ public final class LogService implements RoleService {
         return targets;
     }
 
+    /** Returns the local replica of a partition, or throws UNAVAILABLE. */
+    public BackupReplica getBackupReplica(long partitionId) {
+        return getReplica(partitionId).getBackup();
+    }
+
     private void registerHandlers() {
         register(LogMethods.PING, CompletableFuture::completedFuture);
         register(LogMethods.GET_LOG_HEALTH, _ -> CompletableFuture.completedFuture(raftHost.getLogHealth()));
         register(
                 LogMethods.WRITE,
-                request -> getReplica(request.getPartitionId()).getWriter().submitWrite(request));
+                request -> getReplica(request.getPartitionId()).getBackup().submitUnfencedWrite(request));
+        register(
+                BackupMethods.WRITE_FENCED,
+                request -> getReplica(request.getWrite().getPartitionId())
+                        .getBackup()
+                        .submitFencedWrite(request));
+        register(
+                BackupMethods.APPLY_RESTORE_STEP,
+                step -> getReplica(step.getPartitionId()).getBackup().applyStep(step));
         register(
                 LogMethods.CHECK_VERSIONS,
                 request -> leaderDelays.trackVersionCheck(

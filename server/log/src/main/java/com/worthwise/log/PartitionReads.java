@@ -12,6 +12,7 @@ import com.worthwise.log.state.ListingQueries;
 import com.worthwise.log.state.PartitionQueries;
 import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
+import com.worthwise.log.state.RestoreSteps;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
@@ -112,6 +113,7 @@ final class PartitionReads {
         AppliedState applied = state.getApplied();
         // A split that was applied during the read has taken the workspace's shards out of this descriptor.
         applied.requireKey(request.getWorkspaceKey());
+        RestoreSteps.requireNoFence(applied.position(), request.getWorkspaceKey());
         long epoch = applied.partition().getEpoch();
         if (epoch > request.getKnownEpoch()) {
             response.setPartition(applied.partition());
@@ -246,7 +248,10 @@ final class PartitionReads {
     }
 
     private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
-        return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), query));
+        return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), reader -> {
+            RestoreSteps.requireNoFence(reader.readPosition(), key);
+            return query.apply(reader);
+        }));
     }
 
     private <R> CompletableFuture<R> readAfterBarrier(Supplier<R> read) {

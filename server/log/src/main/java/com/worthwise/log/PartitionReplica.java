@@ -32,6 +32,7 @@ import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
@@ -71,6 +72,7 @@ final class PartitionReplica implements StateMachine {
     private final VersionMap versionMap;
     private final PartitionEraser eraser;
     private final TextRepair textRepair;
+    private final PartitionBackup backup;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
     private boolean purgeScheduled;
@@ -91,6 +93,7 @@ final class PartitionReplica implements StateMachine {
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
         textRepair = new TextRepair(group, database, state, addTextStores(group), this::handleRepair);
         reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
+        backup = new PartitionBackup(this, database, state, textRepair, context.getBacklogExecutor());
         purger = new RowPurger(
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
@@ -102,6 +105,10 @@ final class PartitionReplica implements StateMachine {
 
     PartitionReads getReads() {
         return reads;
+    }
+
+    PartitionBackup getBackup() {
+        return backup;
     }
 
     PartitionEraser getEraser() {
@@ -180,8 +187,9 @@ final class PartitionReplica implements StateMachine {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes.size();
         backlogVersion = Math.max(backlogVersion, command.getBacklogVersion());
-        Object result =
-                command.hasChange() ? applyChange(index, command) : WriteCommands.applyCommand(state, index, command);
+        Object result = command.hasRestore()
+                ? applyRestoreStep(index, command)
+                : command.hasChange() ? applyChange(index, command) : WriteCommands.applyCommand(state, index, command);
         if (!recoveredRangeRecorded && getPartition().getEpoch() != 0 && group.isApplyingNewEntry()) {
             recoveredRangeRecorded = true;
             context.addRecoveredRange(group.getGroupId(), getPartition().getRange());
@@ -289,7 +297,7 @@ final class PartitionReplica implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         logClock.startLeading(state.getApplied().position());
-        LeaderWriter newWriter = new LeaderWriter(context.getWriteContext(), group, state, logClock);
+        LeaderWriter newWriter = createWriter();
         newWriter.inheritBacklog(tail, backlogVersion);
         writer = newWriter;
     }
@@ -337,6 +345,24 @@ final class PartitionReplica implements StateMachine {
                     KeyRanges.formatRange(partition.getRange()));
         }
         return partition;
+    }
+
+    private LeaderWriter createWriter() {
+        return new LeaderWriter(context.getWriteContext(), group, state, logClock);
+    }
+
+    private Object applyRestoreStep(long index, LogCommand command) {
+        RestoreState previous = state.getApplied().position().getRestore();
+        Optional<RpcException> refusal = state.applyRestoreStep(index, command);
+        LeaderWriter current = writer;
+        // The queued writes were admitted before this step, and the writer's accounting lacks the loaded rows.
+        if (current != null
+                && !command.getRestore().hasLoad()
+                && !previous.equals(state.getApplied().position().getRestore())) {
+            writer = createWriter();
+            current.close();
+        }
+        return refusal.isPresent() ? refusal.get() : true;
     }
 
     private RepairSource addTextStores(RepairSource members) {

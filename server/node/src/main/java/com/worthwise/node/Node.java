@@ -1,8 +1,10 @@
 package com.worthwise.node;
 
+import com.worthwise.backup.BackupService;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.SeedHistory;
+import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.NodeDescriptor;
@@ -16,13 +18,17 @@ import com.worthwise.routing.NodeEraser;
 import com.worthwise.routing.RoleService;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.store.StoreFactory;
 import com.worthwise.store.StoreService;
 import com.worthwise.store.metadata.MetadataStoreFactory;
 import com.worthwise.store.text.TextStoreFactory;
+import com.worthwise.vector.VectorStoreFactory;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +53,8 @@ public final class Node {
             NodeDescriptor descriptor,
             List<String> seedAddresses,
             SeedHistory seedHistory,
-            String administratorKey) {
+            String administratorKey,
+            Function<URI, ObjectStore> objectStoreFactory) {
         context = NodeContext.createContext(
                 environment,
                 descriptor.toBuilder()
@@ -60,11 +67,15 @@ public final class Node {
         stallMonitor = new LogStallMonitor(context);
         embedders = new NodeEmbedders(context);
         List<Role> roles = descriptor.getRolesList();
+        BackupService backup = new BackupService(
+                context, EmbedderSettings.describeModel(environment.getSettings()), objectStoreFactory);
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
             services.add(new ControllerService(context, raftHost, seedHistory));
-            services.add(new LogService(context, raftHost));
+            LogService log = new LogService(context, raftHost);
+            services.add(log);
+            backup.addRole(Role.LOG, log::getBackupReplica);
         }
         List<StoreFactory> stores = new ArrayList<>();
         if (roles.contains(Role.TEXT)) {
@@ -74,11 +85,15 @@ public final class Node {
             stores.add(new MetadataStoreFactory());
         }
         if (roles.contains(Role.VECTOR)) {
-            stores.add(embedders.createVectorStore());
+            VectorStoreFactory vectors = embedders.createVectorStore();
+            stores.add(vectors);
+            vectors.getBackupContext().setLoader(backup::loadVectors);
+            backup.addRole(Role.VECTOR, vectors::getBackupReplica);
         }
         if (!stores.isEmpty()) {
             services.add(new StoreService(context, stores));
         }
+        services.add(backup);
         gateway = roles.contains(Role.GATEWAY)
                 ? new GatewayService(context, directory, embedders.createQueryEmbedder(), administratorKey)
                 : null;

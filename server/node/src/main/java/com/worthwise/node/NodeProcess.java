@@ -1,5 +1,7 @@
 package com.worthwise.node;
 
+import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.objects.ObjectStores;
 import com.worthwise.control.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
@@ -102,7 +104,12 @@ public final class NodeProcess {
                         options.advertiseAddress())
                 : SeedHistory.NONE;
         Node node = new Node(
-                environment, descriptor, options.seedAddresses(), seedHistory, secret.deriveAdministratorKey(settings));
+                environment,
+                descriptor,
+                options.seedAddresses(),
+                seedHistory,
+                secret.deriveAdministratorKey(settings),
+                url -> ObjectStores.openStore(url, BackupSettings.readSettings(settings)));
         ProcessMetrics.registerMeters(environment, disk, node);
         node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock()));
         disk.registerMeters(environment.getMeterRegistry());

@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.backup.BackupSettings;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.control.ControlSettings;
 import com.worthwise.embedder.EmbedderSettings;
@@ -21,6 +22,7 @@ public final class NodeSettings {
                     RuntimeSettings.ALL,
                     ClusterSettings.ALL,
                     ConsensusSettings.ALL,
+                    BackupSettings.ALL,
                     EmbedderSettings.ALL,
                     LogSettings.ALL,
                     ControlSettings.ALL,

@@ -45,6 +45,15 @@ public interface Store {
     /** Called when the shard, source shard, owner or state that {@link ReplicaHandle} returns has changed. */
     default void handleReplicaChange() {}
 
+    /**
+     * Called when a replica without rows is about to follow the log from its start. The feed waits for the result, even a failed one.
+     *
+     * @param logHasChanges false if the log is empty, or if that is not known yet
+     */
+    default CompletableFuture<?> prepareRebuild(boolean logHasChanges) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Returns false to delay serving. Polled from when the replica has caught up until it serves. */
     default boolean isReadyToServe() {
         return true;

@@ -380,8 +380,20 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         store = openStore;
         FeedFollower follower = new FeedFollower(context, loop, tracker, database, openStore, recovery, this);
         feed = follower;
-        follower.fetchChanges();
+        if (getAppliedVersion() > 0) {
+            follower.fetchChanges();
+        } else {
+            fetchChangesAfter(openStore.prepareRebuild(tracker.getStartVersion() > 0), follower);
+        }
         updateState(false);
+    }
+
+    private void fetchChangesAfter(CompletableFuture<?> preparation, FeedFollower follower) {
+        if (preparation.isDone()) {
+            follower.fetchChanges();
+        } else {
+            preparation.whenComplete((_, _) -> loop.execute(follower::fetchChanges));
+        }
     }
 
     private void handlePartitionChange() {

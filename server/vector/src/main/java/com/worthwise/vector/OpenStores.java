@@ -2,6 +2,7 @@ package com.worthwise.vector;
 
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.vector.backup.VectorBackupContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class OpenStores {
     /** Enough for a few full embedder batches, however many replicas the node has. */
     private static final int MIN_RESIDENT_CAPACITY = 1024;
+
+    final VectorBackupContext backupContext = new VectorBackupContext();
 
     private final int nodeResidentCapacity;
     private final Map<Long, VectorStore> storesByReplicaId = new ConcurrentHashMap<>();

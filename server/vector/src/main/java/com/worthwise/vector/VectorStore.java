@@ -20,6 +20,7 @@ import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.VerificationReport;
+import com.worthwise.vector.backup.VectorBackup;
 import com.worthwise.vector.embedding.EmbeddingContext;
 import com.worthwise.vector.embedding.PullServer;
 import com.worthwise.vector.embedding.VectorSink;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,13 @@ final class VectorStore implements Store, VectorSink {
     private final PullServer pullServer;
     private final ReplicaIndexes indexes;
     private final DocumentVerifier verifier;
+    private final VectorBackup backup;
+
+    /** The keys of the vectors in the write batch that is being built. */
+    private final List<byte[]> uncommittedVectorKeys = new ArrayList<>();
+
+    /** The workspace of each of those vectors that is a sample. */
+    private final List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
 
     /** The applied version when readiness was first polled, or -1. Later chunks do not delay it. */
     private long readinessVersion = -1;
@@ -82,6 +91,8 @@ final class VectorStore implements Store, VectorSink {
         this.embedding = embedding;
         this.search = search;
         this.openStores = openStores;
+        backup = new VectorBackup(
+                replica, embedding.node().environment(), embedding.model().description(), openStores.backupContext);
         supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this);
         pendingSet = supplier.getPendingSet();
         retryQueue = supplier.getRetryQueue();
@@ -99,6 +110,10 @@ final class VectorStore implements Store, VectorSink {
 
     ChunkSampler createSampler() {
         return new ChunkSampler(replica, embedding.codec());
+    }
+
+    VectorBackup getBackup() {
+        return backup;
     }
 
     PullServer getPullServer() {
@@ -189,6 +204,11 @@ final class VectorStore implements Store, VectorSink {
     }
 
     @Override
+    public CompletableFuture<?> prepareRebuild(boolean logHasChanges) {
+        return backup.prepareRebuild(logHasChanges);
+    }
+
+    @Override
     public boolean isReadyToServe() {
         if (readinessVersion < 0) {
             readinessVersion = replica.getAppliedVersion();
@@ -204,6 +224,7 @@ final class VectorStore implements Store, VectorSink {
     @Override
     public CompletableFuture<?> eraseRemovedContent() {
         indexes.eraseCodebooks();
+        backup.eraseIdleVectors();
         return CompletableFuture.completedFuture(true);
     }
 
@@ -236,6 +257,7 @@ final class VectorStore implements Store, VectorSink {
         openStores.removeStore(replica.getReplicaId(), this);
         supplier.close();
         retryQueue.close();
+        backup.close();
         indexes.close();
     }
 
@@ -264,10 +286,18 @@ final class VectorStore implements Store, VectorSink {
                 mutations.delete(VectorTables.SAMPLES, key);
             }
         }
+        Map<ChunkHash, byte[]> restoredVectors = backup.findLoadedVectors(documentKey, chunks.addedHashes());
         if (!chunks.removedHashes().isEmpty() || !chunks.addedHashes().isEmpty()) {
-            pendingSet.applyChange(change, chunks, age, mutations);
+            pendingSet.applyChange(change, chunks.omitAddedHashes(restoredVectors.keySet()), age, mutations);
         }
         indexes.applyDocument(change.key(), row, chunks.addedHashes(), age);
+        restoredVectors.forEach((hash, value) -> putVector(
+                Keys.getWorkspaceKey(documentKey),
+                VectorRows.createKey(documentKey, hash),
+                value,
+                null,
+                age,
+                mutations));
         embedding
                 .metrics()
                 .unchangedChunks
@@ -314,7 +344,6 @@ final class VectorStore implements Store, VectorSink {
     public int storeVectors(List<VectorSink.ChunkVector> vectors) {
         WriteBatch mutations = new WriteBatch();
         List<PendingChunk> storedChunks = new ArrayList<>(vectors.size());
-        List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
         for (VectorSink.ChunkVector vector : vectors) {
             PendingChunk chunk = vector.chunk();
             if (!chunk.isPending()) {
@@ -324,13 +353,7 @@ final class VectorStore implements Store, VectorSink {
             byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getHash());
             byte[] value = VectorRows.createValue(chunk.getHash(), vector.code());
             byte[] row = retryQueue.isProvisional(chunk) ? endStoredVector(chunk, key, mutations) : null;
-            mutations.put(VectorTables.VECTORS, key, value);
-            if (VectorRows.isSampled(key)) {
-                mutations.put(VectorTables.SAMPLES, key, EMPTY_VALUE);
-                sampledWorkspaceKeys.add(chunk.getWorkspaceKey());
-            }
-            // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
-            indexes.applyVector(chunk.getWorkspaceKey(), key, value, row, chunk.getAge());
+            putVector(chunk.getWorkspaceKey(), key, value, row, chunk.getAge(), mutations);
             if (vector.retryCause() == null) {
                 chunk.setStoredCode(vector.code());
                 retryQueue.resolveChunk(chunk, mutations);
@@ -342,7 +365,6 @@ final class VectorStore implements Store, VectorSink {
         pendingSet.completeChunks(storedChunks, mutations);
         replica.getDatabase().write(mutations);
         finishCommit();
-        sampledWorkspaceKeys.forEach(this::countSample);
         replica.recheckWaitingReads();
         return storedChunks.size();
     }
@@ -361,6 +383,23 @@ final class VectorStore implements Store, VectorSink {
         return row;
     }
 
+    private void putVector(
+            ByteString workspaceKey,
+            byte[] key,
+            byte[] value,
+            byte @Nullable [] row,
+            PendingAge age,
+            WriteBatch mutations) {
+        mutations.put(VectorTables.VECTORS, key, value);
+        if (VectorRows.isSampled(key)) {
+            mutations.put(VectorTables.SAMPLES, key, EMPTY_VALUE);
+            sampledWorkspaceKeys.add(workspaceKey);
+        }
+        // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
+        indexes.applyVector(workspaceKey, key, value, row, age);
+        uncommittedVectorKeys.add(key);
+    }
+
     private void countSample(ByteString workspaceKey) {
         if (uncheckedSampleCounts.merge(workspaceKey, 1, Integer::sum) == SAMPLES_PER_SIZE_CHECK) {
             uncheckedSampleCounts.remove(workspaceKey);
@@ -371,7 +410,11 @@ final class VectorStore implements Store, VectorSink {
     }
 
     private void finishCommit() {
+        backup.recordStoredVectors(uncommittedVectorKeys);
+        uncommittedVectorKeys.clear();
         pendingSet.finishCommit();
         pullServer.answerReadyPulls();
+        sampledWorkspaceKeys.forEach(this::countSample);
+        sampledWorkspaceKeys.clear();
     }
 }

@@ -10,6 +10,7 @@ import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
@@ -38,6 +39,7 @@ import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
+import com.worthwise.vector.backup.VectorBackupContext;
 import com.worthwise.vector.embedding.EmbeddingContext;
 import com.worthwise.vector.embedding.EmbeddingScheduler;
 import com.worthwise.vector.embedding.PullBatcher;
@@ -186,7 +188,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public List<Table> getLocalTables() {
-        return List.of(VectorTables.SPILLED, VectorTables.MODEL);
+        return List.of(VectorTables.SPILLED, VectorTables.MODEL, VectorTables.RESTORED);
     }
 
     @Override
@@ -211,6 +213,15 @@ public final class VectorStoreFactory implements StoreFactory {
         transport.registerHandler(PullServer.PULL_VECTORS, this::handlePull);
         transport.registerHandler(
                 PullBatcher.PULL_BATCH, batch -> embedding.pullBatcher().handleBatch(batch, this::handlePull));
+    }
+
+    public VectorBackupContext getBackupContext() {
+        return openStores.backupContext;
+    }
+
+    /** Returns an open replica, or throws UNAVAILABLE. */
+    public BackupReplica getBackupReplica(long replicaId) {
+        return openStores.getStore(replicaId).getBackup();
     }
 
     private CompletableFuture<PullVectorsResponse> handlePull(PullVectorsRequest request) {

@@ -38,7 +38,8 @@ class ArchitectureTest {
             Map.entry("store", List.of("routing", "keyword")),
             Map.entry("vector", List.of("store", "index", "embedder")),
             Map.entry("gateway", List.of("routing", "embedder", "keyword")),
-            Map.entry("node", List.of("log", "control", "vector", "gateway", "storage")),
+            Map.entry("backup", List.of("log")),
+            Map.entry("node", List.of("backup", "control", "vector", "gateway", "storage")),
             Map.entry("launcher", List.of("client", "runtime")),
             Map.entry("testkit", List.of("launcher", "embedder", "keyword")),
             Map.entry("benchmarks", List.of("testkit")),
@@ -55,6 +56,11 @@ class ArchitectureTest {
                     "keyword",
                     "gateway",
                     "protocol.copy",
+                    "backup.bucket",
+                    "backup.continuous",
+                    "backup.job",
+                    "backup.operation",
+                    "backup.task",
                     "storage.blob",
                     "storage.cache")
             .map(module -> "com.worthwise." + module + "..")

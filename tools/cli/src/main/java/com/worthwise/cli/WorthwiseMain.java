@@ -1,7 +1,9 @@
 package com.worthwise.cli;
 
+import com.worthwise.cli.admin.BackupCommand;
 import com.worthwise.cli.admin.KeyCommand;
 import com.worthwise.cli.admin.OperationCommand;
+import com.worthwise.cli.admin.RestoreCommand;
 import com.worthwise.cli.admin.StatusCommand;
 import com.worthwise.cli.cluster.CertificatesCommand;
 import com.worthwise.cli.cluster.ClusterCommand;
@@ -59,6 +61,8 @@ public final class WorthwiseMain {
             WorkspacesCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             OperationCommand.Split.class,
             OperationCommand.Verify.class,
             OperationCommand.Drain.class,

@@ -11,6 +11,7 @@ import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.Role;
@@ -35,6 +36,10 @@ public final class ClusterApi {
         reader = new PartitionReader(context);
     }
 
+    public BackupApi createBackupApi() {
+        return new BackupApi(controller);
+    }
+
     public CompletableFuture<HttpResponse> getCluster(ApiRequest request) {
         request.requireEmptyBody();
         GetClusterStatusRequest statusRequest = GetClusterStatusRequest.newBuilder()
@@ -51,7 +56,12 @@ public final class ClusterApi {
                 .setOperationId(request.getPathParameter("operation_id"))
                 .build();
         return controller
-                .readState(ControlMethods.GET_OPERATION, operationRequest, ErrorCode.NOT_FOUND)
+                .readState(
+                        operationRequest.getOperationId().startsWith(BackupMethods.OPERATION_ID_PREFIX)
+                                ? BackupMethods.GET_OPERATION
+                                : ControlMethods.GET_OPERATION,
+                        operationRequest,
+                        ErrorCode.NOT_FOUND)
                 .thenApply(status -> JsonOutput.createResponse(200, json -> StatusJson.writeOperation(json, status)));
     }
 
@@ -128,7 +138,7 @@ public final class ClusterApi {
                 : Keys.createWorkspaceKey(Identifiers.requireValid(workspaceId, "workspace_id"));
     }
 
-    private static Map<String, String> parseStringFields(ApiRequest request, String... acceptedNames) {
+    static Map<String, String> parseStringFields(ApiRequest request, String... acceptedNames) {
         Map<String, String> fields = new HashMap<>();
         request.parseBody((input, name) -> {
             if (!List.of(acceptedNames).contains(name)) {

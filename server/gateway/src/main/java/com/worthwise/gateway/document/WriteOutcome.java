@@ -47,6 +47,8 @@ sealed interface WriteOutcome {
                 createFailure(
                         ErrorCode.BACKLOG_FULL,
                         "the backlog of changes that wait to become searchable is at its bound");
+            case WORKSPACE_RESTORING ->
+                createFailure(ErrorCode.UNAVAILABLE, "the workspace is being restored from a backup");
             case DISK_FULL ->
                 createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
             case STORE_LAGGING -> new Failed(createStoreLagError());

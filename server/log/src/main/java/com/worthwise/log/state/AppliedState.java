@@ -21,6 +21,11 @@ public record AppliedState(PositionRow position, PartitionDescriptor partition, 
 
     /** Throws UNAVAILABLE unless the partition is initialized and its rows are consistent. */
     public void requireReadable() {
+        if (position.getRestore().getLoading()) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "partitionId=" + partition.getPartitionId() + " waits for `worthwise restore` to complete");
+        }
         if (copying || partition.getEpoch() == 0) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,

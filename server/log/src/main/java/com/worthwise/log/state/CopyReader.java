@@ -66,6 +66,10 @@ public final class CopyReader {
         }
     }
 
+    static CopyBatch readSnapshotBatch(Database.Snapshot snapshot, CopyCursor cursor) {
+        return new CopyReader(snapshot, cursor, false).createBatch();
+    }
+
     /** Returns the descriptor with which a copy of {@code database} would end. */
     public static PartitionDescriptor readPartition(Database database) {
         return new PartitionReader(database).readPartition();

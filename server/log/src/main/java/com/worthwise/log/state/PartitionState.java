@@ -30,6 +30,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +226,32 @@ public final class PartitionState {
             versionMap.resetState(position.getAppliedVersion());
             listener.onVersionMapReset();
         }
+    }
+
+    /** Applies a command with a step of a restore, and returns its refusal, if any. */
+    public Optional<RpcException> applyRestoreStep(long index, LogCommand command) {
+        PositionRow position = advancePosition(index, command).build();
+        WriteBatch batch = new WriteBatch();
+        RpcException refusal = null;
+        try {
+            applied.requireKey(command.getRestore().getKey());
+            position = new RestoreSteps(database, applied.partition().getRange(), position, batch)
+                    .applyStep(command.getRestore());
+        } catch (RpcException e) {
+            refusal = e;
+        }
+        writeBatch(database, batch, position);
+        boolean loadEnded = applied.position().getRestore().getLoading()
+                && !position.getRestore().getLoading();
+        if (loadEnded) {
+            versionMap.resetState(position.getAppliedVersion());
+        }
+        publishState(position, applied.partition());
+        if (loadEnded) {
+            listener.onPurgeQueued();
+            listener.onVersionMapReset();
+        }
+        return Optional.ofNullable(refusal);
     }
 
     /** Applies a partition change and returns the new descriptor. It throws REJECTED after applying a refused one. */

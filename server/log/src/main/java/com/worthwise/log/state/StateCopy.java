@@ -36,7 +36,8 @@ public final class StateCopy {
         PositionRow position = new PartitionReader(database).readPosition();
         return CopyCursor.newBuilder()
                 .setAfterVersion(position.getAppliedVersion())
-                .setCompleteVersion(position.getAppliedVersion())
+                // Inside a base or an increment of a restore, a later row can have text below the applied version.
+                .setCompleteVersion(position.getRestore().getLoading() ? 0 : position.getAppliedVersion())
                 .setMinSourceIndex(position.getAppliedIndex())
                 .setMinSourceVersion(position.getAppliedVersion())
                 .setReplayCheckIndex(position.getReplayCheckIndex())
@@ -113,7 +114,7 @@ public final class StateCopy {
     }
 
     /** Also deletes the values of earlier versions, which would be taken for the missing ones. */
-    private static void markTextLost(WriteBatch batch, CopyBatch.Document document, DocumentRow stored) {
+    static void markTextLost(WriteBatch batch, CopyBatch.Document document, DocumentRow stored) {
         byte[] key = document.getKey().toByteArray();
         batch.put(
                 LogTables.CONTROL, LogTables.encodeLostTextKey(document.getRow().getTextVersion()), new byte[0]);
@@ -125,13 +126,13 @@ public final class StateCopy {
         }
     }
 
-    private static boolean lacksPage(CopyBatch.Document document, DocumentRow stored) {
+    static boolean lacksPage(CopyBatch.Document document, DocumentRow stored) {
         return document.getRow().hasHeader()
                 && !document.hasPageText()
                 && Changes.getBaseVersion(stored) != Changes.getBaseVersion(document.getRow());
     }
 
-    private static boolean lacksLiterals(CopyBatch.Document document, DocumentRow stored) {
+    static boolean lacksLiterals(CopyBatch.Document document, DocumentRow stored) {
         return document.getRow().hasDelta()
                 && !document.hasLiterals()
                 && stored.getTextVersion() != document.getRow().getTextVersion();

@@ -14,6 +14,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.ReportBacklogRequest;
+import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
@@ -166,6 +167,12 @@ public final class LeaderWriter {
     public CompletableFuture<Object> proposeRecovery(LogCommand command) {
         pauseEvaluation();
         return proposeCommand(command.toBuilder(), Object.class);
+    }
+
+    /** Proposes a step of a restore. The result is an {@link RpcException} if the step was refused. */
+    public CompletableFuture<Object> proposeRestoreStep(RestoreStep step) {
+        pauseEvaluation();
+        return proposeCommand(LogCommand.newBuilder().setRestore(step), Object.class);
     }
 
     /** Accounts for the writes of a command that has just been applied. */

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 public record Setting<T>(
         String key, String defaultValue, String acceptedValues, String description, Function<String, T> parser) {
     private static final Pattern QUANTITY = Pattern.compile("(\\d{1,12})\\s*([A-Za-z]*)");
-    private static final Map<String, Long> MILLIS_BY_UNIT = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+    private static final Map<String, Long> MILLIS_BY_UNIT =
+            Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
     private static final Map<String, Long> BYTES_BY_UNIT =
             Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
 

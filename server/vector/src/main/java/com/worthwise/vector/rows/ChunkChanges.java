@@ -22,6 +22,18 @@ public record ChunkChanges(List<ChunkHash> hashes, Set<ChunkHash> removedHashes,
         return new ChunkChanges(hashes, removedHashes, addedHashes);
     }
 
+    /** Returns these changes without {@code omittedHashes} among the added ones. */
+    public ChunkChanges omitAddedHashes(Set<ChunkHash> omittedHashes) {
+        return omittedHashes.isEmpty()
+                ? this
+                : new ChunkChanges(
+                        hashes,
+                        removedHashes,
+                        addedHashes.stream()
+                                .filter(hash -> !omittedHashes.contains(hash))
+                                .toList());
+    }
+
     /** Treats the chunk with {@code hash}, which the document had before, as removed and added if the change keeps it. */
     public void replaceChunk(ChunkHash hash) {
         if (hashes.contains(hash) && removedHashes.add(hash)) {

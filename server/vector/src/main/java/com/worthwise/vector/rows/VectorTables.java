@@ -40,6 +40,9 @@ public final class VectorTables {
     /** One row, with the {@link ModelIdentity} of the vectors. */
     public static final Table MODEL = new Table("model", Table.Layout.SMALL_VALUES);
 
+    /** The vectors that a restore has loaded ahead of their documents, as in {@link VectorRows}. */
+    public static final Table RESTORED = new Table("restored", Table.Layout.WRITE_MOSTLY_VALUES);
+
     private VectorTables() {}
 
     /** Opens a cursor on the keys of {@code table} that start with {@code prefix}. */

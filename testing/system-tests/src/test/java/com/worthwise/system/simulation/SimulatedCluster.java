@@ -24,6 +24,7 @@ import com.worthwise.simulator.NodeStoppedError;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.TestCluster;
@@ -54,6 +55,7 @@ public final class SimulatedCluster implements TestCluster {
             new SimulatedNetwork.Faults(0.01, 0.05, 0.05, Duration.ofSeconds(2));
 
     private final Simulation simulation;
+    private final SimulatedObjectStore objectStore;
     private final SimulatedNode embedder;
     private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
     /** What each node keeps in its history directory, which a replaced disk does not affect. */
@@ -78,6 +80,17 @@ public final class SimulatedCluster implements TestCluster {
 
     /** The same with the nodes in {@code zoneCount} failure domains in turn. With 0, each node is its own domain. */
     public SimulatedCluster(long seed, String topology, Map<String, String> overrides, int zoneCount) {
+        this(seed, topology, overrides, zoneCount, new SimulatedObjectStore());
+    }
+
+    /** Every URL of a backup names {@code objectStore}. */
+    public SimulatedCluster(
+            long seed,
+            String topology,
+            Map<String, String> overrides,
+            int zoneCount,
+            SimulatedObjectStore objectStore) {
+        this.objectStore = objectStore;
         this.zoneCount = zoneCount;
         simulation = new Simulation(seed);
         for (String part : topology.split(",", -1)) {
@@ -278,7 +291,8 @@ public final class SimulatedCluster implements TestCluster {
                         controllerMembershipsByName.put(name, membership);
                     }
                 },
-                API_KEY);
+                API_KEY,
+                _ -> objectStore.createClient(process));
         nodesByName.put(name, node);
         try {
             node.start();

@@ -24,6 +24,6 @@ enum Profile {
     }
 
     Deployment getDeployment() {
-        return this == REFERENCE ? Deployment.PLAIN : new Deployment(3, true, 20, false);
+        return this == REFERENCE ? Deployment.PLAIN : new Deployment(3, true, 20, true);
     }
 }

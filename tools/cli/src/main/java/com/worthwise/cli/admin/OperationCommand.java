@@ -5,10 +5,12 @@ import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.client.AdminClient;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.Operation;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,12 +35,10 @@ public abstract class OperationCommand extends ClientCommand {
         }
         Operation operation;
         try (ProgressBar progress = new ProgressBar(getErrors())) {
-            operation = client.getAdmin()
-                    .waitForOperation(
-                            operationId,
-                            UNLIMITED,
-                            running -> progress.updateProgress(
-                                    running.progress(), Objects.toString(running.detail(), "")));
+            operation = waitForOperation(
+                    client.getAdmin(),
+                    operationId,
+                    running -> progress.updateProgress(running.progress(), Objects.toString(running.detail(), "")));
         }
         printResult(operation, () -> formatOperation(operation));
         return operation.isSucceeded()
@@ -47,12 +47,38 @@ public abstract class OperationCommand extends ClientCommand {
                 : 1;
     }
 
+    Operation waitForOperation(AdminClient admin, String operationId, Consumer<Operation> listener)
+            throws InterruptedException {
+        return admin.waitForOperation(operationId, UNLIMITED, listener);
+    }
+
+    /** An operation that a change of the controller's leader ends, and that the same request continues. */
+    abstract static class Resumable extends OperationCommand {
+        /** Returns false if a repetition could undo writes that followed an unnoticed success. */
+        boolean isRepeatable() {
+            return true;
+        }
+
+        @Override
+        Operation waitForOperation(AdminClient admin, String operationId, Consumer<Operation> listener)
+                throws InterruptedException {
+            try {
+                return super.waitForOperation(admin, operationId, listener);
+            } catch (WorthwiseException e) {
+                if (!isRepeatable() || !e.getProblem().code().equals("not_found")) {
+                    throw e;
+                }
+                return waitForOperation(admin, startOperation(admin), listener);
+            }
+        }
+    }
+
     /** Returns the outcome of an operation that has ended. */
     public static String formatOperation(Operation operation) {
         Operation.Verification result = operation.result();
         if (result == null || !operation.isSucceeded()) {
-            String detail = Objects.toString(operation.detail(), "");
-            return "The " + Objects.toString(operation.kind(), "operation") + " " + operation.state()
+            String detail = TerminalText.escapeLine(Objects.toString(operation.detail(), ""));
+            return "The " + Objects.toString(operation.kind(), "operation").replace('_', ' ') + " " + operation.state()
                     + (detail.isEmpty() ? "." : ": " + detail);
         }
         return "Checked " + TerminalText.formatCount(result.checkedDocumentCount(), "document") + ": "

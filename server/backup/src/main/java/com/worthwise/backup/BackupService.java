@@ -1,0 +1,175 @@
+package com.worthwise.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.job.JobRunner;
+import com.worthwise.backup.job.VectorRebuild;
+import com.worthwise.backup.operation.BackupOperations;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.backup.BackupMethods;
+import com.worthwise.protocol.backup.BackupReplica;
+import com.worthwise.protocol.message.BackupReport;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.RoleService;
+import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.objects.ObjectStore;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcHandler;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.net.URI;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The backup's part of a node. It runs jobs, and coordinates while the node leads the controller. Thread-safe. */
+public final class BackupService implements RoleService, ControllerLink.Participant {
+    private final Map<Role, LongFunction<BackupReplica>> replicasByRole = new EnumMap<>(Role.class);
+    private final NodeContext node;
+    private final BackupContext context;
+    private final JobRunner jobs;
+    private final EventLoop loop;
+    private @Nullable Tasks tasks;
+    private volatile @Nullable BackupOperations operations;
+
+    /** The controller's leader at the last heartbeat that was answered. */
+    private volatile String leaderAddress = "";
+
+    /**
+     * @param model describes the node's embedder settings
+     * @param storeFactory opens a URL without any I/O
+     */
+    public BackupService(NodeContext node, ModelRecord model, Function<URI, ObjectStore> storeFactory) {
+        this.node = node;
+        context = new BackupContext(node, model, storeFactory);
+        jobs = new JobRunner(context, replicasByRole);
+        loop = node.environment().createEventLoop("backup");
+    }
+
+    /** Call it before {@link #start}. {@code replicas} takes a partition ID for the log, and a replica ID for vectors. */
+    public void addRole(Role role, LongFunction<BackupReplica> replicas) {
+        replicasByRole.put(role, replicas);
+    }
+
+    /** Loads the vectors of {@code range} from the cluster's own backup, if it has one, into a replica that is being rebuilt. */
+    public CompletableFuture<Boolean> loadVectors(BackupReplica replica, KeyRange range) {
+        return context.getSettings()
+                .url()
+                .map(url -> CompletableFuture.completedFuture(url)
+                        .thenComposeAsync(
+                                _ -> new VectorRebuild(
+                                                context, context.openBucket(url, getTasks()), jobs.getReadPermits())
+                                        .loadVectors(replica, range),
+                                loop))
+                .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    @Override
+    public void start() {
+        registerHandler(BackupMethods.RUN_JOB, job -> jobs.pollJob(getTasks(), job));
+        registerHandler(
+                BackupMethods.GET_REPORT,
+                _ -> CompletableFuture.completedFuture(getOperations().createReport()));
+        registerHandler(
+                BackupMethods.START_OPERATION,
+                request -> CompletableFuture.completedFuture(getOperations().startOperation(request)));
+        registerHandler(
+                BackupMethods.GET_OPERATION,
+                request -> CompletableFuture.completedFuture(getOperations().getOperation(request.getOperationId())));
+        registerGauge(
+                "worthwise.backup.lag.seconds",
+                "Age of the oldest acknowledged write that the backup can lack, at the controller's leader",
+                report -> (double) report.getLagMillis() / 1000);
+        registerGauge(
+                "worthwise.backup.vector.lag.seconds",
+                "Age of the oldest vector that the backup can lack, at the controller's leader",
+                report -> (double) report.getVectorLagMillis() / 1000);
+        registerGauge(
+                "worthwise.backup.failing",
+                "1 at the controller's leader while an export, a manifest or the retention fails",
+                report -> report.getDetail().isEmpty() ? 0 : 1);
+        node.controllerLink().addParticipant(this);
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> stopGracefully() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** A deposed leader that is cut off keeps its coordinator, which cannot write a manifest without the controller. */
+    @Override
+    public void handleHeartbeatResponse(HeartbeatResponse response) {
+        String address = node.controllerLink().getController().getLeaderAddress();
+        if (!address.isEmpty() && !address.equals(leaderAddress)) {
+            leaderAddress = address;
+            if (operations != null || context.getSettings().url().isPresent()) {
+                loop.execute(this::updateLeadership);
+            }
+        }
+    }
+
+    private void updateLeadership() {
+        boolean leads = leaderAddress.equals(node.environment().getAddress());
+        BackupOperations current = operations;
+        if (leads && current == null) {
+            operations = new BackupOperations(context, getTasks().createScope());
+        } else if (!leads && current != null) {
+            current.close();
+            operations = null;
+        }
+    }
+
+    private BackupOperations getOperations() {
+        updateLeadership();
+        BackupOperations current = operations;
+        if (current == null) {
+            throw new RpcException(
+                    RpcStatus.NOT_LEADER,
+                    "this node does not lead the controller",
+                    ByteString.copyFromUtf8(leaderAddress));
+        }
+        return current;
+    }
+
+    private Tasks getTasks() {
+        if (tasks == null) {
+            tasks = new Tasks(loop, node.environment().createRandom());
+        }
+        return tasks;
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void registerHandler(
+            RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+        node.environment()
+                .getTransport()
+                .registerHandler(
+                        method,
+                        request -> CompletableFuture.completedFuture(request)
+                                .thenComposeAsync(handler::handleRequest, loop));
+    }
+
+    private void registerGauge(String name, String description, ToDoubleFunction<BackupReport> value) {
+        Gauge.builder(name, () -> {
+                    BackupOperations current = operations;
+                    return current == null ? 0 : value.applyAsDouble(current.createReport());
+                })
+                .description(description)
+                .register(node.environment().getMeterRegistry());
+    }
+}

@@ -1,0 +1,237 @@
+package com.worthwise.backup.continuous;
+
+import com.google.protobuf.Empty;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.Timeline;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exports and manifests of one coordinator on one timeline. It ends when another writer has written a manifest, because
+ * retention may then delete what its unfinished exports have uploaded.
+ */
+final class BackupSession {
+    /** How long a round waits for its exports before it writes the manifest without the late ones. */
+    private static final Duration MAX_EXPORT_WAIT = Duration.ofSeconds(4);
+
+    private final BackupContext context;
+    private final Bucket bucket;
+    private final Tasks tasks;
+    private final Timeline timeline;
+    private final long writerId;
+    private final ChainTable partitions = new ChainTable();
+    private final ChainTable vectors = new ChainTable();
+
+    /** By partition ID or shard ID, which the controller takes from one counter. */
+    private final Map<Long, ExportStream> streamsById = new TreeMap<>();
+
+    private final Map<Long, String> failuresByPartitionId = new TreeMap<>();
+    private final Retention retention;
+    private BackupManifest newest;
+    private ApiKeyList apiKeys = ApiKeyList.getDefaultInstance();
+    private @Nullable ObjectReference apiKeysObject;
+
+    /** {@code bucket} has a scope of its own, which {@link #close} cancels. */
+    BackupSession(BackupContext context, Bucket bucket, Timeline timeline, BackupManifest newest) {
+        this.context = context;
+        this.bucket = bucket;
+        this.timeline = timeline;
+        this.newest = newest;
+        tasks = bucket.tasks();
+        writerId = tasks.generateId();
+        retention = new Retention(bucket, context.getSettings().retention(), context.getClock());
+        adoptChains(newest.getPartitionsList(), partitions);
+        adoptChains(newest.getVectorsList(), vectors);
+    }
+
+    /** Takes in the newest manifest of the bucket, and returns false if this session must end. */
+    boolean continuesAfter(BackupManifest manifest, Timeline currentTimeline) {
+        boolean continues = currentTimeline.equals(timeline)
+                && (manifest.equals(newest)
+                        || (manifest.getWriterId() == writerId && manifest.getSequence() > newest.getSequence()));
+        if (continues) {
+            newest = manifest;
+        }
+        return continues;
+    }
+
+    void close() {
+        tasks.cancel();
+    }
+
+    /** Returns one of the current failures of exports and of retention, or an empty string. */
+    String getFailure() {
+        return Stream.of(
+                        failuresByPartitionId.values().stream(),
+                        streamsById.values().stream().map(ExportStream::getFailure),
+                        Stream.of(retention.getFailure()))
+                .flatMap(failures -> failures)
+                .filter(failure -> !failure.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** A manifest that was offered to the bucket, and the last round whose exports are all in it. */
+    record Offer(BackupManifest manifest, long completeRoundNumber) {}
+
+    /** Runs the exports of one round, and offers the next manifest if every key has a chain. */
+    CompletableFuture<Optional<Offer>> runRound(long roundNumber) {
+        retention.startPassIfDue(newest);
+        long startMillis = context.getClock().getWallClockMillis();
+        List<PartitionRoute> routes = context.getNode().router().listRoutes();
+        removeObsoleteStreams(routes);
+        CompletableFuture<?> exports = Futures.collectResults(routes.stream()
+                .map(route -> exportPartition(route, roundNumber, startMillis))
+                .toList());
+        return CompletableFuture.anyOf(exports, tasks.waitFor(MAX_EXPORT_WAIT))
+                .thenCompose(_ -> !Chains.coversAllKeys(partitions.listChains())
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : writeApiKeys()
+                                .thenCompose(keys -> context.callController(
+                                                tasks, ControlMethods.RESOLVE_MODEL, context.getModel())
+                                        .thenCompose(model -> {
+                                            Offer offer = new Offer(
+                                                    createManifest(keys, model),
+                                                    Math.min(
+                                                            partitions.getCompleteRoundNumber(),
+                                                            vectors.getCompleteRoundNumber()));
+                                            return bucket.offerManifest(offer.manifest())
+                                                    .thenApply(_ -> Optional.of(offer));
+                                        })));
+    }
+
+    private CompletableFuture<Boolean> exportPartition(PartitionRoute route, long roundNumber, long startMillis) {
+        long partitionId = route.getPartitionId();
+        return BackupContext.callLeader(
+                        tasks,
+                        route.getClient(),
+                        LogMethods.GET_PARTITION,
+                        GetPartitionRequest.newBuilder()
+                                .setPartitionId(partitionId)
+                                .setLinearizable(true)
+                                .build())
+                .thenCompose(response -> {
+                    PartitionDescriptor partition = response.getPartition();
+                    context.getNode().router().learnDescriptor(partition);
+                    failuresByPartitionId.remove(partitionId);
+                    ExportStream.Round round = new ExportStream.Round(
+                            roundNumber, newest.getSequence(), startMillis, timeline.getTimelineId());
+                    List<CompletableFuture<Boolean>> exports = new ArrayList<>();
+                    exports.add(streamsById
+                            .computeIfAbsent(partitionId, _ -> new ExportStream(context, bucket, Role.LOG, partitions))
+                            .exportChanges(
+                                    round,
+                                    partition.getRange().getStartKey(),
+                                    List.of(Replica.newBuilder()
+                                            .setReplicaId(partitionId)
+                                            .setAddress(response.getLeaderAddress())
+                                            .build())));
+                    for (ShardDescriptor shard : partition.getShardsList()) {
+                        if (shard.getStore() == Role.VECTOR) {
+                            // The owner comes first, because a follower can lack a vector that is embedded.
+                            List<Replica> replicas = shard.getReplicasList().stream()
+                                    .sorted(Comparator.comparing(
+                                            replica -> replica.getReplicaId() != shard.getOwnerReplicaId()))
+                                    .toList();
+                            exports.add(streamsById
+                                    .computeIfAbsent(
+                                            shard.getShardId(),
+                                            _ -> new ExportStream(context, bucket, Role.VECTOR, vectors))
+                                    .exportChanges(round, shard.getRange().getStartKey(), replicas));
+                        }
+                    }
+                    return Futures.collectResults(exports).thenApply(_ -> true);
+                })
+                .exceptionally(failure -> {
+                    failuresByPartitionId.put(
+                            partitionId,
+                            "partition " + partitionId + " does not answer: " + Tasks.describeFailure(failure));
+                    return true;
+                });
+    }
+
+    /** A stream stays until its increment has ended, because that can still add objects to the next manifest. */
+    private void removeObsoleteStreams(List<PartitionRoute> routes) {
+        Set<Long> currentIds = new HashSet<>();
+        for (PartitionRoute route : routes) {
+            currentIds.add(route.getPartitionId());
+            Optional.ofNullable(route.getDescriptor())
+                    .ifPresent(partition ->
+                            partition.getShardsList().forEach(shard -> currentIds.add(shard.getShardId())));
+        }
+        failuresByPartitionId.keySet().retainAll(currentIds);
+        streamsById
+                .entrySet()
+                .removeIf(entry ->
+                        !currentIds.contains(entry.getKey()) && entry.getValue().tryClose());
+    }
+
+    private CompletableFuture<ObjectReference> writeApiKeys() {
+        return context.callController(tasks, ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
+                .thenCompose(keys -> apiKeysObject != null && keys.equals(apiKeys)
+                        ? CompletableFuture.completedFuture(apiKeysObject)
+                        : bucket.writeObject(newest.getSequence(), keys.toByteString())
+                                .thenApply(object -> {
+                                    apiKeys = keys;
+                                    apiKeysObject = object;
+                                    return object;
+                                }));
+    }
+
+    private BackupManifest createManifest(ObjectReference keys, ModelRecord model) {
+        BackupManifest.Builder manifest = BackupManifest.newBuilder()
+                .setSequence(newest.getSequence() + 1)
+                .setWriterId(writerId)
+                .setTimeline(timeline)
+                .setTimeMillis(
+                        Math.max(newest.getTimeMillis() + 1, context.getClock().getWallClockMillis()))
+                .addAllPartitions(partitions.listChains())
+                .addAllVectors(vectors.listChains())
+                .setApiKeys(keys)
+                .setModel(model)
+                .setMinPendingSequence(streamsById.values().stream()
+                        .mapToLong(ExportStream::getMinPendingSequence)
+                        .reduce(newest.getSequence(), Math::min))
+                .setOldestSequence(newest.getOldestSequence())
+                .setOldestTimeMillis(newest.getOldestTimeMillis());
+        BackupManifest oldest = newest.getSequence() == 0 ? manifest.build() : retention.getOldestRetained();
+        if (oldest.getSequence() > manifest.getOldestSequence()) {
+            manifest.setOldestSequence(oldest.getSequence()).setOldestTimeMillis(oldest.getTimeMillis());
+        }
+        return manifest.build();
+    }
+
+    /** The versions of another timeline can name other writes, so its chains are not continued. */
+    private void adoptChains(List<ObjectChain> chains, ChainTable table) {
+        chains.stream()
+                .filter(chain -> chain.getTimelineId() == timeline.getTimelineId())
+                .forEach(chain -> table.putChain(chain, 0, table.getRevision()));
+    }
+}

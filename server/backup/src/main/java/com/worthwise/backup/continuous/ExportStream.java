@@ -1,0 +1,163 @@
+package com.worthwise.backup.continuous;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exports of one partition or vector shard. At most one increment and one base run at a time. Increments continue the
+ * old chain while a base is written, and the next increment after its end continues the new one.
+ */
+final class ExportStream {
+    /** A chain gets a new base this many times in each retention period, which bounds how long removed content stays. */
+    private static final int BASES_PER_RETENTION = 4;
+
+    /** A chain also gets a new base when its increments exceed the base by this much, which bounds the time of a restore. */
+    private static final long MAX_EXCESS_INCREMENT_BYTES = 256 << 20;
+
+    private final BackupContext context;
+    private final Bucket bucket;
+    private final Role role;
+    private final ChainTable table;
+
+    /** The sequence of the objects that no manifest has yet, or {@link Long#MAX_VALUE} if there are none. */
+    private long incrementSequence = Long.MAX_VALUE;
+
+    private long baseSequence = Long.MAX_VALUE;
+    private @Nullable ObjectChain finishedBase;
+    private int sourceIndex;
+    private boolean closed;
+    private String incrementFailure = "";
+    private String baseFailure = "";
+
+    /** {@code sequence} is that of the newest manifest at the start of the round. */
+    record Round(long number, long sequence, long startMillis, long timelineId) {}
+
+    ExportStream(BackupContext context, Bucket bucket, Role role, ChainTable table) {
+        this.context = context;
+        this.bucket = bucket;
+        this.role = role;
+        this.table = table;
+    }
+
+    long getMinPendingSequence() {
+        return Math.min(incrementSequence, baseSequence);
+    }
+
+    /** Prevents further increments, unless one is running. Returns true if it did. */
+    boolean tryClose() {
+        closed = incrementSequence == Long.MAX_VALUE;
+        return closed;
+    }
+
+    /** Returns why the last increment or base failed, or an empty string. */
+    String getFailure() {
+        return incrementFailure.isEmpty() ? baseFailure : incrementFailure;
+    }
+
+    /**
+     * Starts the exports that are due. The result completes when this round has nothing more to wait for, and never fails.
+     *
+     * @param sources each has the {@code target_id} of a job as its replica ID. The next one is used after a failure
+     */
+    CompletableFuture<Boolean> exportChanges(Round round, ByteString startKey, List<Replica> sources) {
+        Replica source = sources.get(sourceIndex % sources.size());
+        ObjectChain current = table.findChain(startKey);
+        if (current == null) {
+            return exportBase(round, source).thenCompose(_ -> exportIncrement(round, startKey, source));
+        }
+        if (Math.abs(round.startMillis() - current.getBaseMillis())
+                        >= context.getSettings().retention().toMillis() / BASES_PER_RETENTION
+                || current.getTotalBytes() > 2 * current.getBaseBytes() + MAX_EXCESS_INCREMENT_BYTES) {
+            exportBase(round, source);
+        }
+        return exportIncrement(round, startKey, source);
+    }
+
+    private CompletableFuture<Boolean> exportBase(Round round, Replica source) {
+        if (baseSequence != Long.MAX_VALUE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        baseSequence = round.sequence();
+        return runExport(source, BackupJob.Export.newBuilder().setSequence(baseSequence))
+                .handle((status, failure) -> {
+                    if (failure == null) {
+                        finishedBase = status.getChain().toBuilder()
+                                .setBaseMillis(round.startMillis())
+                                .build();
+                    } else {
+                        baseSequence = Long.MAX_VALUE;
+                    }
+                    baseFailure = describeFailure(source, failure);
+                    return true;
+                });
+    }
+
+    private CompletableFuture<Boolean> exportIncrement(Round round, ByteString startKey, Replica source) {
+        boolean usesNewBase = finishedBase != null;
+        ObjectChain previous = usesNewBase ? finishedBase : table.findChain(startKey);
+        if (previous == null || closed || incrementSequence != Long.MAX_VALUE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        incrementSequence = round.sequence();
+        long revision = table.getRevision();
+        return runExport(
+                        source,
+                        BackupJob.Export.newBuilder()
+                                .setSequence(incrementSequence)
+                                .setPrevious(previous))
+                .handle((status, failure) -> {
+                    incrementSequence = Long.MAX_VALUE;
+                    incrementFailure = describeFailure(source, failure);
+                    if (failure != null) {
+                        return true;
+                    }
+                    boolean stored = status.hasChain()
+                            && table.putChain(
+                                    status.getChain().toBuilder()
+                                            .setTimelineId(round.timelineId())
+                                            .setBaseMillis(previous.getBaseMillis())
+                                            .setCompleteMillis(round.startMillis())
+                                            .build(),
+                                    round.number(),
+                                    revision);
+                    if (usesNewBase && (stored || !status.hasChain())) {
+                        finishedBase = null;
+                        baseSequence = Long.MAX_VALUE;
+                    }
+                    if (!status.hasChain()) {
+                        exportBase(round, source);
+                    }
+                    return true;
+                });
+    }
+
+    private CompletableFuture<BackupJobStatus> runExport(Replica source, BackupJob.Export.Builder export) {
+        int usedIndex = sourceIndex;
+        return context.runJob(
+                        bucket,
+                        source.getAddress(),
+                        BackupJob.newBuilder()
+                                .setRole(role)
+                                .setTargetId(source.getReplicaId())
+                                .setExport(export),
+                        _ -> {})
+                .whenComplete((_, failure) -> sourceIndex = failure == null ? sourceIndex : usedIndex + 1);
+    }
+
+    private String describeFailure(Replica source, @Nullable Throwable failure) {
+        return failure == null
+                ? ""
+                : "the export of " + (role == Role.LOG ? "partition " : "vector replica ") + source.getReplicaId()
+                        + " at " + source.getAddress() + " failed: " + Tasks.describeFailure(failure);
+    }
+}

@@ -1,0 +1,135 @@
+package com.worthwise.backup.job;
+
+import com.google.protobuf.MessageLite;
+import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.backup.BackupMethods;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.ReplicaGroupClient;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.objects.ObjectStore;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import io.micrometer.core.instrument.Counter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the backup's classes on one node share. Confined to the backup's loop. */
+public final class BackupContext {
+    private static final Duration JOB_POLL_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_UNANSWERED_POLL_COUNT = 3;
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_CACHED_STORE_COUNT = 8;
+    private static final double WORKER_CORE_SHARE = 0.25;
+
+    private final NodeContext node;
+    private final BackupSettings settings;
+    private final ModelRecord model;
+    private final Function<URI, ObjectStore> storeFactory;
+    private final Map<URI, ObjectStore> storesByUrl = new HashMap<>();
+    private final Counter uploadedBytes;
+    private @Nullable Executor executor;
+
+    /** {@code model} describes the node's embedder settings. */
+    public BackupContext(NodeContext node, ModelRecord model, Function<URI, ObjectStore> storeFactory) {
+        this.node = node;
+        this.model = model;
+        this.storeFactory = storeFactory;
+        settings = BackupSettings.readSettings(node.environment().getSettings());
+        uploadedBytes = Counter.builder("worthwise.backup.uploaded")
+                .baseUnit("bytes")
+                .description("Bytes that this node has written to the backup")
+                .register(node.environment().getMeterRegistry());
+    }
+
+    public NodeContext getNode() {
+        return node;
+    }
+
+    public BackupSettings getSettings() {
+        return settings;
+    }
+
+    public ModelRecord getModel() {
+        return model;
+    }
+
+    /** Throws REJECTED unless the vectors of {@code manifest} are of this node's model. */
+    public void requireSameModel(BackupManifest manifest) {
+        String saved = describeModel(manifest.getModel());
+        if (!saved.equals(describeModel(model))) {
+            throw Tasks.createRejection("the backup has vectors of " + saved + ", but this cluster has "
+                    + describeModel(model) + ". Change those settings, or embed every chunk again with --skip-vectors");
+        }
+    }
+
+    private static String describeModel(ModelRecord model) {
+        return "embedder.model=" + model.getModel() + " embedder.dimensions=" + model.getDimensions()
+                + " embedder.document_prefix=\"" + model.getDocumentPrefix() + "\"";
+    }
+
+    public Clock getClock() {
+        return node.environment().getClock();
+    }
+
+    public Bucket openBucket(URI url, Tasks tasks) {
+        if (executor == null) {
+            executor = node.environment().createWorkerPool(WORKER_CORE_SHARE);
+        }
+        if (storesByUrl.size() > MAX_CACHED_STORE_COUNT) {
+            storesByUrl.clear();
+        }
+        return new Bucket(url, storesByUrl.computeIfAbsent(url, storeFactory), tasks, executor, uploadedBytes);
+    }
+
+    /** Makes an idempotent call to the leader of {@code group}. */
+    public static <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+            Tasks tasks, ReplicaGroupClient group, RpcMethod<Q, R> method, Q request) {
+        return tasks.runStep(() -> group.callLeader(method, request, ATTEMPT_TIMEOUT, LEADER_TIMEOUT));
+    }
+
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callController(
+            Tasks tasks, RpcMethod<Q, R> method, Q request) {
+        return callLeader(tasks, node.controllerLink().getController(), method, request);
+    }
+
+    /** Runs {@code job} on the node at {@code address}. {@code progress} gets the bytes that it has processed so far. */
+    public CompletableFuture<BackupJobStatus> runJob(
+            Bucket bucket, String address, BackupJob.Builder job, LongConsumer progress) {
+        Tasks tasks = bucket.tasks();
+        BackupJob request =
+                job.setJobId(tasks.generateId()).setUrl(bucket.url().toString()).build();
+        BackupJobStatus.Builder result = BackupJobStatus.newBuilder();
+        return tasks.repeatStep(() -> pollJob(tasks, address, request, MAX_UNANSWERED_POLL_COUNT)
+                        .thenApply(status -> {
+                            progress.accept(status.getProcessedBytes());
+                            return !result.clear().mergeFrom(status).getDone();
+                        }))
+                .thenApply(_ -> result.build());
+    }
+
+    private CompletableFuture<BackupJobStatus> pollJob(
+            Tasks tasks, String address, BackupJob request, int attemptCount) {
+        return tasks.<BackupJobStatus>runStep(() -> node.environment()
+                        .getTransport()
+                        .call(address, BackupMethods.RUN_JOB, request, JOB_POLL_TIMEOUT))
+                .exceptionallyCompose(failure ->
+                        attemptCount > 1 && RpcException.fromFailure(failure).getStatus() == RpcStatus.TIMEOUT
+                                ? pollJob(tasks, address, request, attemptCount - 1)
+                                : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,147 @@
+package com.worthwise.backup.job;
+
+import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.task.Permits;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.backup.BackupReplica;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.Throttle;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the jobs of one node. A job holds about three objects in memory, so their number is limited. Increments have permits
+ * of their own, so that they never wait for a base or a restore. Confined to the backup's loop.
+ */
+public final class JobRunner {
+    private static final Duration RESPONSE_DELAY = Duration.ofSeconds(1);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+    private static final int MAX_JOB_COUNT = 4096;
+
+    private final BackupContext context;
+    private final Map<Role, LongFunction<BackupReplica>> replicasByRole;
+    private final Map<Long, RunningJob> jobsById = new HashMap<>();
+    private final Permits incrementPermits = new Permits(4);
+    private final Permits basePermits = new Permits(2);
+    private final Permits readPermits = new Permits(4);
+    private final Throttle baseThrottle;
+
+    private static final class RunningJob {
+        final BackupJobStatus.Builder status = BackupJobStatus.newBuilder();
+        CompletableFuture<BackupJobStatus> response = new CompletableFuture<>();
+
+        @Nullable
+        Throwable failure;
+
+        boolean requestedRecently;
+
+        void sendResponse() {
+            if (failure == null) {
+                response.complete(status.build());
+            } else {
+                response.completeExceptionally(RpcException.fromFailure(failure));
+            }
+        }
+    }
+
+    /** Each function of {@code replicasByRole} returns the replica with a job's {@code target_id}, or throws. */
+    public JobRunner(BackupContext context, Map<Role, LongFunction<BackupReplica>> replicasByRole) {
+        this.context = context;
+        this.replicasByRole = replicasByRole;
+        baseThrottle = new Throttle(context.getClock(), context.getSettings().baseBytesPerSecond());
+    }
+
+    public Permits getReadPermits() {
+        return readPermits;
+    }
+
+    /** Starts the job of {@code request} unless it is known, and responds when it ends or after a second. */
+    public CompletableFuture<BackupJobStatus> pollJob(Tasks tasks, BackupJob request) {
+        RunningJob known = jobsById.get(request.getJobId());
+        RunningJob job = known != null ? known : startJob(tasks.createScope(), request);
+        job.sendResponse();
+        job.requestedRecently = true;
+        CompletableFuture<BackupJobStatus> response = new CompletableFuture<>();
+        job.response = response;
+        tasks.waitFor(job.status.getDone() ? Duration.ZERO : RESPONSE_DELAY).thenRun(job::sendResponse);
+        return response;
+    }
+
+    private RunningJob startJob(Tasks tasks, BackupJob request) {
+        if (jobsById.size() >= MAX_JOB_COUNT) {
+            throw new RpcException(RpcStatus.OVERLOADED, MAX_JOB_COUNT + " backup jobs are running already");
+        }
+        RunningJob job = new RunningJob();
+        jobsById.put(request.getJobId(), job);
+        Permits permits =
+                !request.hasExport() ? readPermits : request.getExport().hasPrevious() ? incrementPermits : basePermits;
+        permits.runWithPermit(
+                        tasks,
+                        () -> runJob(
+                                        context.openBucket(BackupSettings.parseUrl(request.getUrl()), tasks),
+                                        request,
+                                        job.status)
+                                .thenApply(_ -> true))
+                .whenComplete((_, failure) -> {
+                    job.status.setDone(true);
+                    job.failure = failure;
+                    if (!job.response.isDone()) {
+                        jobsById.remove(request.getJobId(), job);
+                    }
+                    job.sendResponse();
+                });
+        tasks.repeatStep(() -> {
+                    job.requestedRecently = false;
+                    return tasks.waitFor(IDLE_TIMEOUT).thenApply(_ -> job.requestedRecently);
+                })
+                .thenRun(() -> {
+                    jobsById.remove(request.getJobId(), job);
+                    tasks.cancel();
+                });
+        return job;
+    }
+
+    private CompletableFuture<?> runJob(Bucket bucket, BackupJob request, BackupJobStatus.Builder status) {
+        LongConsumer progress = byteCount -> status.setProcessedBytes(status.getProcessedBytes() + byteCount);
+        return switch (request.getKindCase()) {
+            case EXPORT ->
+                new ChainExport(bucket, request.getExport(), baseThrottle)
+                        .exportReplica(getReplica(request))
+                        .thenAccept(chain -> chain.ifPresent(status::setChain));
+            case LOAD -> ReadJobs.loadChain(bucket, request.getLoad(), getReplica(request), progress);
+            case UNLOAD ->
+                bucket.tasks().runWithTimeout(() -> getReplica(request).unloadRange(request.getUnload()));
+            case CHECK ->
+                ReadJobs.checkObjects(bucket, request.getCheck().getObjectsList())
+                        .thenAccept(status::addAllProblems);
+            case FIND_DELETIONS ->
+                ReadJobs.findDeletions(bucket, request.getFindDeletions()).thenAccept(status::addAllWorkspaceKeys);
+            case REPLAY_WORKSPACE ->
+                new WorkspaceReplay(context.getNode().router(), bucket, request.getReplayWorkspace(), progress)
+                        .replayWorkspace()
+                        .thenAccept(status::mergeFrom);
+            case KIND_NOT_SET -> throw Tasks.createRejection("the job has no kind");
+        };
+    }
+
+    private BackupReplica getReplica(BackupJob request) {
+        LongFunction<BackupReplica> replicas = replicasByRole.get(request.getRole());
+        if (replicas == null) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "the node does not have the role " + ShardTables.formatRole(request.getRole()));
+        }
+        return replicas.apply(request.getTargetId());
+    }
+}

@@ -1,0 +1,146 @@
+package com.worthwise.backup.job;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.ObjectPipeline;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.log.message.CopyBatch;
+import com.worthwise.log.state.BackupDocuments;
+import com.worthwise.log.state.LogTables;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.DataBlock;
+import com.worthwise.protocol.message.DataObject;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.protocol.message.WorkspaceState;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResponse;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.routing.PartitionRouter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * Writes the documents and tombstones of one workspace of a chain into a fenced workspace, as overwriting restores. Those are
+ * idempotent, and the fence admits no other writer, so a write with an unknown outcome is sent again.
+ */
+final class WorkspaceReplay {
+    private static final long MAX_SCAN_BYTES = 32 << 20;
+    private static final int MAX_OPERATION_COUNT = 256;
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int WRITE_CONCURRENCY = 4;
+    private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final Duration REFUSAL_DELAY = Duration.ofMillis(100);
+    private static final Set<WriteResult.Outcome> RETRYABLE_OUTCOMES = EnumSet.of(
+            WriteResult.Outcome.BACKLOG_FULL,
+            WriteResult.Outcome.MOVED,
+            WriteResult.Outcome.STORE_LAGGING,
+            WriteResult.Outcome.DEFERRED);
+
+    private final PartitionRouter router;
+    private final Bucket bucket;
+    private final BackupJob.Load request;
+    private final LongConsumer progress;
+    private final ByteString workspaceKey;
+    private final BackupJobStatus.Builder counts = BackupJobStatus.newBuilder();
+    private KeyRange remainingRange;
+
+    WorkspaceReplay(PartitionRouter router, Bucket bucket, BackupJob.Load request, LongConsumer progress) {
+        this.router = router;
+        this.bucket = bucket;
+        this.request = request;
+        this.progress = progress;
+        remainingRange = request.getChain().getRange();
+        workspaceKey = remainingRange.getStartKey();
+    }
+
+    /** Returns the document counts. It fails as REJECTED unless the workspace is live at the end of the chain. */
+    CompletableFuture<BackupJobStatus> replayWorkspace() {
+        return Chains.listDataObjects(bucket, request.getChain().getObjectsList(), _ -> true)
+                .thenCompose(objects -> bucket.tasks().repeatStep(() -> runPass(objects.reversed())))
+                .thenApply(_ -> counts.build());
+    }
+
+    /** Returns true if another pass is needed. */
+    private CompletableFuture<Boolean> runPass(List<ObjectReference> objects) {
+        WorkspaceScan scan = new WorkspaceScan(workspaceKey, remainingRange, MAX_SCAN_BYTES);
+        return ObjectPipeline.consumeObjects(
+                        bucket,
+                        objects,
+                        progress,
+                        object -> bucket.runOnExecutor(() -> createBatches(scan, object))
+                                .thenCompose(batches ->
+                                        bucket.tasks().runForEach(batches, WRITE_CONCURRENCY, this::writeBatch)))
+                .thenApply(_ -> {
+                    WorkspaceState state = BackupDocuments.describeWorkspace(scan.getWorkspace());
+                    if (state.getLatestVersion() == 0 || state.getDeleted()) {
+                        throw Tasks.createRejection("workspace " + Keys.getWorkspaceId(workspaceKey)
+                                + (state.getDeleted()
+                                        ? " is deleted at this restore point: choose an earlier time"
+                                        : " does not exist at this restore point"));
+                    }
+                    counts.setDocumentCount(counts.getDocumentCount() + scan.countLiveDocuments())
+                            .setLostDocumentCount(counts.getLostDocumentCount() + scan.countLostDocuments());
+                    ByteString nextKey = scan.getRange().getEndKey();
+                    remainingRange =
+                            remainingRange.toBuilder().setStartKey(nextKey).build();
+                    return request.getRestoreId() != 0 && !nextKey.equals(remainingRange.getEndKey());
+                });
+    }
+
+    private List<List<WriteOperation>> createBatches(WorkspaceScan scan, DataObject object) {
+        List<List<WriteOperation>> batches = new ArrayList<>();
+        long batchBytes = 0;
+        for (DataBlock block : object.getBlocksList().reversed()) {
+            List<CopyBatch.Document> documents =
+                    scan.scanBatch(LogTables.parseMessage(CopyBatch.parser(), block.getRows()));
+            if (request.getRestoreId() == 0) {
+                continue;
+            }
+            for (CopyBatch.Document document : documents) {
+                if (batches.isEmpty()
+                        || batches.getLast().size() == MAX_OPERATION_COUNT
+                        || batchBytes >= MAX_REQUEST_BYTES) {
+                    batches.add(new ArrayList<>());
+                    batchBytes = 0;
+                }
+                WriteOperation operation = BackupDocuments.createRestoreOperation(
+                        document,
+                        request.getTargetWorkspaceKey().concat(document.getKey().substring(workspaceKey.size())));
+                batches.getLast().add(operation);
+                batchBytes += operation.getSerializedSize();
+            }
+        }
+        return batches;
+    }
+
+    /** Sends {@code operations}, and removes those that are applied, until none is left. */
+    private CompletableFuture<Boolean> writeBatch(List<WriteOperation> operations) {
+        Tasks tasks = bucket.tasks();
+        return tasks.repeatStep(() -> tasks.<WriteResponse>retryStep(
+                        MAX_ATTEMPT_COUNT,
+                        () -> FencedWrites.sendOperations(tasks, router, request.getRestoreId(), operations))
+                .thenCompose(response -> {
+                    for (int index = operations.size() - 1; index >= 0; index--) {
+                        WriteResult.Outcome outcome = response.getResults(index).getOutcome();
+                        if (outcome == WriteResult.Outcome.APPLIED) {
+                            operations.remove(index);
+                        } else if (!RETRYABLE_OUTCOMES.contains(outcome)) {
+                            throw Tasks.createRejection("the log refused document "
+                                    + Keys.getDocumentId(operations.get(index).getKey()) + ": " + outcome);
+                        }
+                    }
+                    return operations.isEmpty()
+                            ? CompletableFuture.completedFuture(false)
+                            : tasks.waitFor(REFUSAL_DELAY);
+                }));
+    }
+}

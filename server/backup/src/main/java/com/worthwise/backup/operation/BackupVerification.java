@@ -1,0 +1,149 @@
+package com.worthwise.backup.operation;
+
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.job.ReadJobs;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.ObjectIndex;
+import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.routing.NodeContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Reads every retained manifest, and has the log nodes read and check every object that those refer to. */
+final class BackupVerification {
+    private static final int MANIFEST_BATCH_COUNT = 16;
+    private static final int OBJECTS_PER_JOB = 64;
+    private static final int MAX_LISTED_PROBLEM_COUNT = 20;
+
+    private final RestoreCluster cluster;
+    private final Bucket bucket;
+    private final Set<String> problems = new LinkedHashSet<>();
+
+    /** An object is in consecutive manifests, so the last one's references are all that can occur again. */
+    private Set<ObjectReference> visitedObjects = new HashSet<>();
+
+    private long nextSequence;
+    private long manifestCount;
+    private long objectCount;
+    private long byteCount;
+    private long problemCount;
+    private int jobCount;
+
+    BackupVerification(RestoreCluster cluster, Bucket bucket) {
+        this.cluster = cluster;
+        this.bucket = bucket;
+    }
+
+    /** Returns the counts, or fails with the names of the first missing or damaged objects. */
+    CompletableFuture<String> verifyBackup() {
+        Phase phase = cluster.startPhase("reading every object", 0, 1);
+        return RestorePoints.requireNewest(bucket)
+                .thenCompose(newest -> {
+                    nextSequence = newest.getOldestSequence();
+                    LongConsumer progress = phase.addPart(newest.getSequence() - newest.getOldestSequence() + 1);
+                    return cluster.tasks()
+                            .repeatStep(() -> verifyBatch(
+                                            Math.min(newest.getSequence(), nextSequence + MANIFEST_BATCH_COUNT - 1))
+                                    .thenApply(_ -> {
+                                        progress.accept(nextSequence - newest.getOldestSequence());
+                                        return nextSequence <= newest.getSequence();
+                                    }));
+                })
+                .thenApply(_ -> {
+                    if (problemCount > 0) {
+                        throw Tasks.createRejection(
+                                "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems));
+                    }
+                    return "all objects are intact. Restore points: " + manifestCount + ", objects: " + objectCount
+                            + ", bytes: " + byteCount;
+                });
+    }
+
+    private CompletableFuture<?> verifyBatch(long lastSequence) {
+        List<String> found = new ArrayList<>();
+        List<ObjectReference> objects = new ArrayList<>();
+        List<CompletableFuture<BackupManifest>> reads = LongStream.rangeClosed(nextSequence, lastSequence)
+                .mapToObj(bucket::readManifest)
+                .toList();
+        return cluster.tasks()
+                .runForEach(
+                        reads,
+                        1,
+                        read -> ReadJobs.recordRejection(
+                                read.thenCompose(manifest -> collectNewObjects(manifest, objects, found)), found::add))
+                .thenCompose(_ -> cluster.tasks()
+                        .runForEach(
+                                objects.stream()
+                                        .gather(Gatherers.windowFixed(OBJECTS_PER_JOB))
+                                        .toList(),
+                                RestoreCluster.CONCURRENCY,
+                                part -> checkObjects(part, found)))
+                .thenCompose(_ -> found.isEmpty()
+                        ? CompletableFuture.completedFuture(0L)
+                        : bucket.readNewestManifest().thenApply(BackupManifest::getOldestSequence))
+                .thenAccept(oldestSequence -> {
+                    if (oldestSequence > nextSequence) {
+                        // Retention has overtaken this batch, so its objects may be missing by right.
+                        nextSequence = oldestSequence;
+                        visitedObjects.clear();
+                        return;
+                    }
+                    nextSequence = lastSequence + 1;
+                    manifestCount += reads.size();
+                    objectCount += objects.size();
+                    byteCount += objects.stream()
+                            .mapToLong(ObjectReference::getSizeBytes)
+                            .sum();
+                    problemCount += found.size();
+                    found.stream()
+                            .limit(MAX_LISTED_PROBLEM_COUNT - problems.size())
+                            .forEach(problems::add);
+                });
+    }
+
+    private CompletableFuture<?> collectNewObjects(
+            BackupManifest manifest, List<ObjectReference> objects, List<String> found) {
+        List<ObjectReference> roots = Chains.listRoots(manifest);
+        return cluster.tasks()
+                .runForEach(
+                        roots.stream()
+                                .filter(root -> !visitedObjects.contains(root))
+                                .toList(),
+                        1,
+                        root -> ReadJobs.recordRejection(
+                                Chains.listDataObjects(bucket, List.of(root), visitedObjects::add)
+                                        .thenAccept(objects::addAll),
+                                found::add))
+                .thenRun(() -> visitedObjects = new HashSet<>(roots));
+    }
+
+    private CompletableFuture<?> checkObjects(List<ObjectReference> objects, List<String> found) {
+        BackupJob.Builder job =
+                BackupJob.newBuilder().setCheck(ObjectIndex.newBuilder().addAllObjects(objects));
+        return cluster.retryStep(() -> cluster.context().runJob(bucket, selectNode(), job, _ -> {}))
+                .thenAccept(status -> found.addAll(status.getProblemsList()));
+    }
+
+    private String selectNode() {
+        NodeContext node = cluster.context().getNode();
+        List<String> addresses = Stream.concat(
+                        Stream.of(node.environment().getAddress()),
+                        node.router().listRoutes().stream()
+                                .flatMap(route -> route.getClient().getMemberAddresses().stream()))
+                .distinct()
+                .toList();
+        return addresses.get(jobCount++ % addresses.size());
+    }
+}

@@ -1,0 +1,295 @@
+package com.worthwise.backup.operation;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.job.ReadJobs;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.BackupOperationRequest;
+import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreState;
+import com.worthwise.protocol.message.RestoreStep;
+import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StartOperationRequest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Fills a cluster that was never written. Versions are valid only in their own partition, so it first splits the cluster's
+ * partitions at every boundary of the backup's. Every partition then refuses requests until all of them are loaded.
+ */
+final class ClusterRestore {
+    /** More versions than the former cluster can have assigned after its newest restore point. */
+    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+
+    private final RestoreCluster cluster;
+    private final Bucket bucket;
+    private final BackupOperationRequest.Restore request;
+    private final Set<String> revivedWorkspaceIds = new TreeSet<>();
+    private BackupManifest newest = BackupManifest.getDefaultInstance();
+    private BackupManifest point = BackupManifest.getDefaultInstance();
+    private String revivalWarning = "";
+    private boolean finishedEarlier;
+
+    ClusterRestore(RestoreCluster cluster, Bucket bucket, BackupOperationRequest.Restore request) {
+        this.cluster = cluster;
+        this.bucket = bucket;
+        this.request = request;
+    }
+
+    /** Returns the operation's last detail. */
+    CompletableFuture<String> restoreCluster() {
+        if (request.getTakeOver() && !cluster.context().getSettings().url().equals(Optional.of(bucket.url()))) {
+            throw Tasks.createRejection(
+                    "to take the backup over, this cluster needs the setting backup.url=" + bucket.url());
+        }
+        cluster.startPhase("reading the manifest", 0, 0);
+        return RestorePoints.requireNewest(bucket)
+                .thenAccept(manifest -> newest = manifest)
+                .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
+                .thenCompose(partitions -> selectPoint(partitions).thenCompose(_ -> {
+                    finishedEarlier = partitions.stream().allMatch(ClusterRestore::isFinished);
+                    // No partition finishes before all are loaded.
+                    return partitions.stream().anyMatch(ClusterRestore::isFinished)
+                            ? takeOverIfRequested()
+                            : loadCluster(partitions);
+                }))
+                .thenCompose(_ -> finishPartitions())
+                .thenCompose(_ ->
+                        cluster.waitForStores(KeyRanges.ALL_KEYS, cluster.startPhase("building the stores", 0.6, 1)))
+                .thenCompose(_ -> VectorRestore.unloadVectors(cluster, bucket, KeyRanges.ALL_KEYS))
+                .thenCompose(_ -> findRevivedWorkspaces())
+                .thenApply(_ ->
+                        (finishedEarlier ? "the cluster had already been restored to " : "restored the cluster to ")
+                                + Instant.ofEpochMilli(point.getTimeMillis())
+                                + ", with every write that was acknowledged before "
+                                + Instant.ofEpochMilli(point.getPartitionsList().stream()
+                                        .mapToLong(ObjectChain::getCompleteMillis)
+                                        .min()
+                                        .orElseThrow())
+                                + (revivedWorkspaceIds.isEmpty()
+                                        ? ""
+                                        : ". It revives these workspaces, which were deleted later: "
+                                                + String.join(", ", revivedWorkspaceIds))
+                                + revivalWarning + describeFences());
+    }
+
+    private static boolean isFinished(RestoreStepResponse partition) {
+        return partition.getState().getSequence() != 0 && !partition.getState().getLoading();
+    }
+
+    /** Without a time, an interrupted restore continues from its own restore point, although the backup can have newer ones. */
+    private CompletableFuture<?> selectPoint(List<RestoreStepResponse> partitions) {
+        if (partitions.stream()
+                .anyMatch(partition -> partition.getState().getSequence() == 0 && partition.getAppliedVersion() != 0)) {
+            throw Tasks.createRejection(
+                    "this cluster has been written. Restore into a new cluster, or restore one workspace with --workspace");
+        }
+        Optional<RestoreState> begun = partitions.stream()
+                .map(RestoreStepResponse::getState)
+                .filter(state -> state.getSequence() != 0)
+                .findFirst();
+        CompletableFuture<BackupManifest> selected = request.hasTimeMillis()
+                ? RestorePoints.findAtTime(bucket, newest, request.getTimeMillis())
+                : bucket.readManifest(Math.min(
+                        newest.getSequence(),
+                        begun.map(RestoreState::getSequence).orElse(Long.MAX_VALUE)));
+        return selected.thenAccept(manifest -> {
+            point = manifest;
+            if (begun.isPresent()
+                    && (begun.get().getSequence() != point.getSequence()
+                            || begun.get().getRestoreId() != point.getWriterId())) {
+                throw Tasks.createRejection(
+                        "this cluster holds another restore point or backup. Restore into a new cluster");
+            }
+            if (!request.getSkipVectors()) {
+                cluster.context().requireSameModel(point);
+            }
+        });
+    }
+
+    private CompletableFuture<Boolean> loadCluster(List<RestoreStepResponse> partitions) {
+        return splitPartitions(partitions)
+                .thenCompose(_ -> beginPartitions())
+                .thenCompose(_ -> takeOverIfRequested()
+                        .thenCompose(_ -> restoreModel())
+                        .thenCompose(_ -> new PartitionLoader(cluster, bucket, point)
+                                .loadRange(
+                                        KeyRanges.ALL_KEYS,
+                                        request.getSkipVectors(),
+                                        cluster.startPhase("loading the log and the vectors", 0.05, 0.6)))
+                        .thenCompose(_ -> restoreApiKeys())
+                        .exceptionally(failure -> {
+                            throw Tasks.createRejection(
+                                    Tasks.describeFailure(failure)
+                                            + ". The cluster refuses requests until the same command has completed this restore");
+                        }));
+    }
+
+    private CompletableFuture<?> splitPartitions(List<RestoreStepResponse> partitions) {
+        Set<ByteString> splitKeys = new LinkedHashSet<>();
+        point.getPartitionsList()
+                .forEach(chain -> splitKeys.add(chain.getRange().getStartKey()));
+        partitions.forEach(partition ->
+                splitKeys.remove(partition.getPartition().getRange().getStartKey()));
+        if (splitKeys.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        cluster.startPhase("creating the backup's partitions", 0.01, 0.05);
+        String operationId = "restore-split-" + cluster.tasks().generateId();
+        return cluster.callController(
+                        ControlMethods.START_OPERATION,
+                        StartOperationRequest.newBuilder()
+                                .setOperationId(operationId)
+                                .setSplit(StartOperationRequest.Split.newBuilder()
+                                        .setStore(Role.LOG)
+                                        .addAllSplitKeys(splitKeys))
+                                .build())
+                .thenCompose(_ -> cluster.waitUntil(() -> cluster.callController(
+                                ControlMethods.GET_OPERATION,
+                                GetOperationRequest.newBuilder()
+                                        .setOperationId(operationId)
+                                        .build())
+                        .thenApply(split -> {
+                            if (split.getState() == OperationStatus.State.FAILED) {
+                                throw Tasks.createRejection(
+                                        "cannot create the backup's partitions: " + split.getDetail());
+                            }
+                            return split.getState() == OperationStatus.State.SUCCEEDED;
+                        })));
+    }
+
+    /** If a client has written meanwhile, the partitions that have begun serve again. */
+    private CompletableFuture<?> beginPartitions() {
+        RestoreStep.Builder begin = createStep().setBeginSequence(point.getSequence());
+        return cluster.applyStepToRange(KeyRanges.ALL_KEYS, begin)
+                .exceptionallyCompose(failure -> Tasks.isRejection(failure)
+                        ? cluster.applyStepToRange(
+                                        KeyRanges.ALL_KEYS, createStep().setAbort(true))
+                                .thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The partitions refuse exports while they load, so the backup never gets a restore point of the empty cluster. */
+    private CompletableFuture<Boolean> takeOverIfRequested() {
+        return request.getTakeOver()
+                ? new BackupTakeOver(cluster, bucket).takeOverBackup()
+                : CompletableFuture.completedFuture(true);
+    }
+
+    private CompletableFuture<?> restoreModel() {
+        return request.getSkipVectors()
+                ? CompletableFuture.completedFuture(true)
+                : cluster.callController(ControlMethods.RESOLVE_MODEL, point.getModel());
+    }
+
+    /** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
+    private CompletableFuture<Boolean> restoreApiKeys() {
+        Map<String, ApiKey> keysById = new TreeMap<>();
+        return bucket.readObject(point.getApiKeys(), ApiKeyList.parser())
+                .thenAccept(keys -> keys.getApiKeysList().forEach(key -> keysById.put(key.getKeyId(), key)))
+                .thenCompose(_ -> RestorePoints.requireNewest(bucket))
+                .thenCompose(manifest -> bucket.readObject(manifest.getApiKeys(), ApiKeyList.parser()))
+                .thenAccept(keys -> keys.getApiKeysList().stream()
+                        .filter(ApiKey::getRevoked)
+                        .forEach(key -> keysById.put(key.getKeyId(), key)))
+                .thenCompose(_ -> cluster.tasks()
+                        .runForEach(
+                                keysById.values(), 16, key -> cluster.callController(ControlMethods.PUT_API_KEY, key)));
+    }
+
+    private CompletableFuture<?> finishPartitions() {
+        long highestVersion = Stream.of(point, newest)
+                .flatMap(manifest -> manifest.getPartitionsList().stream())
+                .mapToLong(ObjectChain::getVersion)
+                .max()
+                .orElseThrow();
+        return cluster.applyStepToRange(
+                KeyRanges.ALL_KEYS,
+                createStep()
+                        .setFinishVersion(highestVersion + SKIPPED_VERSION_COUNT)
+                        .addAllFences(listFences()));
+    }
+
+    /** The later objects can be the reason for an earlier restore point, so their damage only makes the list incomplete. */
+    private CompletableFuture<?> findRevivedWorkspaces() {
+        List<BackupJob.FindDeletions> searches = new ArrayList<>();
+        for (ObjectChain restored : point.getPartitionsList()) {
+            Chains.selectRange(newest.getPartitionsList(), restored.getRange()).stream()
+                    .filter(later -> later.getVersion() > restored.getVersion())
+                    .forEach(later -> searches.add(BackupJob.FindDeletions.newBuilder()
+                            .setChain(later)
+                            .setAfterVersion(restored.getVersion())
+                            .build()));
+        }
+        return cluster.tasks()
+                .runForEach(
+                        searches,
+                        RestoreCluster.CONCURRENCY,
+                        search -> cluster.runOnLeader(
+                                        bucket,
+                                        search.getChain().getRange().getStartKey(),
+                                        BackupJob.newBuilder().setFindDeletions(search),
+                                        _ -> {})
+                                .thenCompose(found -> {
+                                    if (found.getWorkspaceKeysCount() == ReadJobs.MAX_DELETION_COUNT) {
+                                        revivalWarning = ". Only the first " + ReadJobs.MAX_DELETION_COUNT
+                                                + " later deletions of each partition were examined";
+                                    }
+                                    return cluster.tasks()
+                                            .runForEach(found.getWorkspaceKeysList(), 4, this::addIfRevived);
+                                })
+                                .exceptionally(failure -> {
+                                    revivalWarning = ". The list of revived workspaces is incomplete: "
+                                            + Tasks.describeFailure(failure);
+                                    return true;
+                                }));
+    }
+
+    private CompletableFuture<?> addIfRevived(ByteString workspaceKey) {
+        return cluster.readPartition(workspaceKey).thenAccept(partition -> {
+            if (partition.getWorkspace().getLatestVersion() != 0
+                    && !partition.getWorkspace().getDeleted()) {
+                revivedWorkspaceIds.add(Keys.getWorkspaceId(workspaceKey));
+            }
+        });
+    }
+
+    private List<RestoreState.WorkspaceFence> listFences() {
+        return point.getPartitionsList().stream()
+                .flatMap(chain -> Chains.listFences(chain).stream())
+                .toList();
+    }
+
+    private String describeFences() {
+        return listFences().stream()
+                .map(fence -> ". Workspace " + Keys.getWorkspaceId(fence.getWorkspaceKey())
+                        + " was being restored then, and refuses requests until that is repeated or cancelled")
+                .collect(Collectors.joining());
+    }
+
+    private RestoreStep.Builder createStep() {
+        return RestoreStep.newBuilder().setRestoreId(point.getWriterId());
+    }
+}

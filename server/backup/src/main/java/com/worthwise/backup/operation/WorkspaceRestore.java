@@ -1,0 +1,199 @@
+package com.worthwise.backup.operation;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.job.FencedWrites;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.log.state.RestoreSteps;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.BackupOperationRequest;
+import com.worthwise.protocol.message.DeleteWorkspace;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.PutWorkspace;
+import com.worthwise.protocol.message.RestoreStep;
+import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Restores one workspace through the log, under new versions. It reads every object once before it changes anything. It then
+ * fences the target, deletes and reopens it, writes the documents, and releases the fence.
+ */
+final class WorkspaceRestore {
+    private final RestoreCluster cluster;
+    private final Bucket bucket;
+    private final BackupOperationRequest.Restore request;
+    private final ByteString targetKey;
+    private final KeyRange targetRange;
+    private final long restoreId;
+
+    /** The deletion has a fence of its own, so that a delayed resend of it cannot apply after the documents. */
+    private final long deletionId;
+
+    WorkspaceRestore(RestoreCluster cluster, Bucket bucket, BackupOperationRequest.Restore request) {
+        this.cluster = cluster;
+        this.bucket = bucket;
+        this.request = request;
+        targetKey = request.getTargetWorkspaceKey();
+        targetRange = Keys.getPrefixRange(targetKey);
+        deletionId = cluster.tasks().generateId();
+        restoreId = cluster.tasks().generateId();
+    }
+
+    /** Deletes the workspace of an unfinished restore and releases it. A new fence first stops a restore that still runs. */
+    static CompletableFuture<String> cancelRestore(RestoreCluster cluster, ByteString workspaceKey) {
+        long restoreId = cluster.tasks().generateId();
+        String subject = "workspace " + Keys.getWorkspaceId(workspaceKey);
+        return cluster.readPartition(workspaceKey)
+                .thenCompose(partition -> {
+                    if (!isFenced(partition, workspaceKey)) {
+                        throw Tasks.createRejection(subject + " has no unfinished restore");
+                    }
+                    return cluster.applyStep(
+                            workspaceKey,
+                            RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true));
+                })
+                .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
+                .thenCompose(_ -> cluster.applyStep(
+                        workspaceKey,
+                        RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
+                .thenApply(_ -> "cancelled the restore of " + subject + ", which is now deleted");
+    }
+
+    /** Returns the operation's last detail. */
+    CompletableFuture<String> restoreWorkspace() {
+        cluster.startPhase("reading the manifest", 0, 0);
+        return cluster.readPartition(targetKey)
+                .thenCompose(partition -> {
+                    if (partition.getWorkspace().getLatestVersion() != 0
+                            && !request.getOverwrite()
+                            && !isFenced(partition, targetKey)) {
+                        throw RestoreSteps.createOverwriteRejection(targetKey);
+                    }
+                    return RestorePoints.requireNewest(bucket);
+                })
+                .thenCompose(newest -> RestorePoints.findAtTime(
+                        bucket, newest, request.hasTimeMillis() ? request.getTimeMillis() : Long.MAX_VALUE))
+                .thenCompose(this::restoreFromPoint);
+    }
+
+    private CompletableFuture<String> restoreFromPoint(BackupManifest point) {
+        KeyRange sourceRange = Keys.getPrefixRange(request.getWorkspaceKey());
+        ObjectChain chain =
+                Chains.selectRange(point.getPartitionsList(), sourceRange).getFirst();
+        List<ObjectChain> vectors =
+                request.getSkipVectors() ? List.of() : Chains.selectRange(point.getVectorsList(), sourceRange);
+        if (!Chains.listFences(chain).isEmpty()) {
+            throw Tasks.createRejection("the workspace was being restored at this restore point: choose another time");
+        }
+        if (!vectors.isEmpty()) {
+            cluster.context().requireSameModel(point);
+        }
+        return replayChain(chain, 0, cluster.startPhase("checking the objects", 0, 0.2))
+                .thenCompose(_ -> VectorRestore.loadVectors(
+                        cluster,
+                        bucket,
+                        vectors,
+                        targetRange,
+                        targetKey,
+                        cluster.startPhase("loading the vectors", 0.2, 0.4)))
+                .thenCompose(_ -> cluster.applyStep(
+                        targetKey,
+                        RestoreStep.newBuilder()
+                                .setRestoreId(deletionId)
+                                .setFenceWorkspace(true)
+                                .setOverwrite(request.getOverwrite())))
+                .thenCompose(
+                        fenced -> replaceDocuments(chain, fenced.getWorkspace().getLatestVersion() != 0))
+                .thenCompose(counts -> VectorRestore.unloadVectors(cluster, bucket, targetRange)
+                        .thenApply(_ -> "restored workspace " + Keys.getWorkspaceId(targetKey) + " to "
+                                + Instant.ofEpochMilli(point.getTimeMillis())
+                                + ", with every write that was acknowledged before "
+                                + Instant.ofEpochMilli(chain.getCompleteMillis()) + ". Documents: "
+                                + counts.getDocumentCount()
+                                + (counts.getLostDocumentCount() == 0
+                                        ? ""
+                                        : ". Omitted, because they were damaged before the backup: "
+                                                + counts.getLostDocumentCount())));
+    }
+
+    private CompletableFuture<BackupJobStatus> replaceDocuments(ObjectChain chain, boolean targetExists) {
+        WriteOperation opening = WriteOperation.newBuilder()
+                .setKey(targetKey)
+                .setPutWorkspace(PutWorkspace.getDefaultInstance())
+                .build();
+        return (targetExists
+                        ? writeOperation(cluster, deletionId, createDeletion(cluster, targetKey))
+                        : CompletableFuture.completedFuture(true))
+                .thenCompose(_ -> cluster.applyStep(
+                        targetKey,
+                        RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true)))
+                .thenCompose(_ -> writeOperation(cluster, restoreId, opening))
+                .thenCompose(_ -> replayChain(chain, restoreId, cluster.startPhase("writing the documents", 0.4, 0.9)))
+                .thenCompose(counts -> cluster.waitForStores(
+                                targetRange, cluster.startPhase("waiting for the stores", 0.9, 1))
+                        .thenCompose(_ -> cluster.applyStep(
+                                targetKey,
+                                RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
+                        .thenApply(released -> {
+                            if (released.getWorkspace().getDeleted()) {
+                                throw Tasks.createRejection("the restore was cancelled");
+                            }
+                            return counts;
+                        }))
+                .exceptionally(failure -> {
+                    throw Tasks.createRejection(Tasks.describeFailure(failure)
+                            + ". A workspace refuses requests until its restore is repeated or cancelled");
+                });
+    }
+
+    private CompletableFuture<BackupJobStatus> replayChain(ObjectChain chain, long fenceId, Phase phase) {
+        return cluster.runOnLeader(
+                bucket,
+                targetKey,
+                BackupJob.newBuilder()
+                        .setReplayWorkspace(BackupJob.Load.newBuilder()
+                                .setChain(chain)
+                                .setRestoreId(fenceId)
+                                .setTargetWorkspaceKey(targetKey)),
+                phase.addPart(chain.getTotalBytes()));
+    }
+
+    private static boolean isFenced(RestoreStepResponse partition, ByteString workspaceKey) {
+        return RestoreSteps.findFenceId(partition.getState(), workspaceKey) != 0;
+    }
+
+    private static WriteOperation createDeletion(RestoreCluster cluster, ByteString workspaceKey) {
+        return WriteOperation.newBuilder()
+                .setKey(workspaceKey)
+                .setDeleteWorkspace(DeleteWorkspace.newBuilder()
+                        .setTimeMillis(cluster.context().getClock().getWallClockMillis()))
+                .build();
+    }
+
+    private static CompletableFuture<Boolean> writeOperation(
+            RestoreCluster cluster, long restoreId, WriteOperation operation) {
+        return cluster.retryStep(() -> FencedWrites.sendOperations(
+                        cluster.tasks(), cluster.context().getNode().router(), restoreId, List.of(operation))
+                .thenApply(response -> {
+                    if (response.getResults(0).getOutcome() != WriteResult.Outcome.APPLIED) {
+                        throw new RpcException(
+                                RpcStatus.UNAVAILABLE,
+                                "the log refused " + operation.getKindCase() + ": "
+                                        + response.getResults(0).getOutcome());
+                    }
+                    return true;
+                }));
+    }
+}

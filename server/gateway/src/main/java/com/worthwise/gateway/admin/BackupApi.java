@@ -1,0 +1,121 @@
+package com.worthwise.gateway.admin;
+
+import com.google.protobuf.Empty;
+import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.backup.BackupMethods;
+import com.worthwise.protocol.message.BackupOperationRequest;
+import com.worthwise.runtime.http.HttpResponse;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The status of the backup, and the operations that flush, verify and restore it. */
+public final class BackupApi {
+    private static final int MAX_URL_BYTES = 900;
+
+    private final ControllerCalls controller;
+
+    BackupApi(ControllerCalls controller) {
+        this.controller = controller;
+    }
+
+    public CompletableFuture<HttpResponse> getBackup(ApiRequest request) {
+        request.requireEmptyBody();
+        return controller
+                .readState(BackupMethods.GET_REPORT, Empty.getDefaultInstance(), ErrorCode.UNAVAILABLE)
+                .thenApply(report -> JsonOutput.createResponse(200, json -> {
+                    json.writeStringField("state", report.getState().name().toLowerCase(Locale.ROOT));
+                    json.writeStringField("url", report.getUrl().isEmpty() ? null : report.getUrl());
+                    json.writeStringField("detail", report.getDetail());
+                    json.writeStringField("oldest_time", formatTime(report.getOldestTimeMillis()));
+                    json.writeStringField("newest_time", formatTime(report.getNewestTimeMillis()));
+                    json.writeNumberField("lag_ms", report.getLagMillis());
+                    json.writeNumberField("vector_lag_ms", report.getVectorLagMillis());
+                    json.writeNumberField("size_bytes", report.getSizeBytes());
+                }));
+    }
+
+    public CompletableFuture<HttpResponse> startFlush(ApiRequest request) {
+        ClusterApi.parseStringFields(request);
+        return startOperation(BackupOperationRequest.newBuilder().setFlush(true));
+    }
+
+    public CompletableFuture<HttpResponse> startVerification(ApiRequest request) {
+        BackupOperationRequest.Builder operation =
+                BackupOperationRequest.newBuilder().setVerifiedUrl("");
+        request.parseBody((input, name) -> {
+            if (!name.equals("from")) {
+                throw JsonInput.createUnknownFieldError(name);
+            }
+            operation.setVerifiedUrl(input.readString(name, MAX_URL_BYTES));
+        });
+        return startOperation(operation);
+    }
+
+    public CompletableFuture<HttpResponse> startRestore(ApiRequest request) {
+        BackupOperationRequest.Restore.Builder restore = BackupOperationRequest.Restore.newBuilder();
+        request.parseBody((input, name) -> {
+            switch (name) {
+                case "from" -> restore.setUrl(input.readString(name, MAX_URL_BYTES));
+                case "at" -> restore.setTimeMillis(parseTime(input.readString(name)));
+                case "take_over" -> restore.setTakeOver(input.readBoolean(name));
+                case "skip_vectors" -> restore.setSkipVectors(input.readBoolean(name));
+                case "workspace_id" -> restore.setWorkspaceKey(Keys.createWorkspaceKey(input.readIdentifier(name)));
+                case "as" -> restore.setTargetWorkspaceKey(Keys.createWorkspaceKey(input.readIdentifier(name)));
+                case "overwrite" -> restore.setOverwrite(input.readBoolean(name));
+                case "cancel" -> restore.setCancel(input.readBoolean(name));
+                default -> throw JsonInput.createUnknownFieldError(name);
+            }
+        });
+        requireValid(restore.getCancel() || !restore.getUrl().isEmpty(), "from is required");
+        if (restore.getWorkspaceKey().isEmpty()) {
+            requireValid(
+                    restore.getTargetWorkspaceKey().isEmpty() && !restore.getOverwrite() && !restore.getCancel(),
+                    "as, overwrite and cancel need a workspace");
+        } else {
+            requireValid(!restore.getTakeOver(), "only the restore of a whole cluster can take a backup over");
+        }
+        if (restore.getTargetWorkspaceKey().isEmpty()) {
+            restore.setTargetWorkspaceKey(restore.getWorkspaceKey());
+        }
+        return startOperation(BackupOperationRequest.newBuilder().setRestore(restore));
+    }
+
+    private CompletableFuture<HttpResponse> startOperation(BackupOperationRequest.Builder request) {
+        return controller
+                .changeState(
+                        BackupMethods.START_OPERATION,
+                        request.setOperationId(BackupMethods.OPERATION_ID_PREFIX + controller.generateId())
+                                .build())
+                .thenApply(status -> JsonOutput.createResponse(
+                        202, json -> json.writeStringField("operation_id", status.getOperationId())));
+    }
+
+    private static long parseTime(String text) {
+        try {
+            return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+        } catch (DateTimeException | ArithmeticException _) {
+            throw ApiException.ofInvalidRequest(
+                    "at must be an ISO 8601 time with an offset, such as 2027-01-09T16:30:00Z, but is "
+                            + ApiException.quoteInput(text));
+        }
+    }
+
+    private static @Nullable String formatTime(long timeMillis) {
+        return timeMillis == 0 ? null : Instant.ofEpochMilli(timeMillis).toString();
+    }
+
+    private static void requireValid(boolean valid, String message) {
+        if (!valid) {
+            throw ApiException.ofInvalidRequest(message);
+        }
+    }
+}

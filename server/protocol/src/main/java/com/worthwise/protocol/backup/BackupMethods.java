@@ -1,0 +1,46 @@
+package com.worthwise.protocol.backup;
+
+import com.google.protobuf.Empty;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.BackupOperationRequest;
+import com.worthwise.protocol.message.BackupReport;
+import com.worthwise.protocol.message.FencedWriteRequest;
+import com.worthwise.protocol.message.GetOperationRequest;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreStep;
+import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.WriteResponse;
+import com.worthwise.runtime.rpc.RpcMethod;
+
+/** The remote procedures of backups and restores. */
+public final class BackupMethods {
+    /** The start of the ID of every operation that {@link #GET_OPERATION} knows. */
+    public static final String OPERATION_ID_PREFIX = "backup-";
+
+    /** The node of the controller's leader. */
+    public static final RpcMethod<Empty, BackupReport> GET_REPORT =
+            new RpcMethod<>(860, "get_backup_report", Empty.parser(), BackupReport.parser());
+
+    /** The node of the controller's leader. The operation is in its memory, and ends with its leadership. */
+    public static final RpcMethod<BackupOperationRequest, OperationStatus> START_OPERATION =
+            new RpcMethod<>(861, "start_backup_operation", BackupOperationRequest.parser(), OperationStatus.parser());
+
+    /** The node of the controller's leader. REJECTED if the ID is unknown. */
+    public static final RpcMethod<GetOperationRequest, OperationStatus> GET_OPERATION =
+            new RpcMethod<>(862, "get_backup_operation", GetOperationRequest.parser(), OperationStatus.parser());
+
+    /** A log or vector node. REJECTED means that another attempt would fail too. */
+    public static final RpcMethod<BackupJob, BackupJobStatus> RUN_JOB =
+            new RpcMethod<>(863, "run_backup_job", BackupJob.parser(), BackupJobStatus.parser());
+
+    /** The leader of a partition. */
+    public static final RpcMethod<RestoreStep, RestoreStepResponse> APPLY_RESTORE_STEP =
+            new RpcMethod<>(864, "apply_restore_step", RestoreStep.parser(), RestoreStepResponse.parser());
+
+    /** The leader of a partition. */
+    public static final RpcMethod<FencedWriteRequest, WriteResponse> WRITE_FENCED =
+            new RpcMethod<>(865, "write_fenced", FencedWriteRequest.parser(), WriteResponse.parser());
+
+    private BackupMethods() {}
+}

@@ -1,0 +1,21 @@
+package com.worthwise.vector.backup;
+
+import com.worthwise.protocol.backup.BackupReplica;
+import com.worthwise.protocol.message.KeyRange;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+
+/** What the {@link VectorBackup}s of one node share. Thread-safe. */
+public final class VectorBackupContext {
+    private static final long JOURNAL_BYTES = 16 << 20;
+
+    final AtomicLong freeJournalBytes = new AtomicLong(JOURNAL_BYTES);
+    volatile BiFunction<BackupReplica, KeyRange, CompletableFuture<Boolean>> loader =
+            (_, _) -> CompletableFuture.completedFuture(true);
+
+    /** Sets the function that loads a range's vectors from the cluster's own backup into a replica. */
+    public void setLoader(BiFunction<BackupReplica, KeyRange, CompletableFuture<Boolean>> loader) {
+        this.loader = loader;
+    }
+}

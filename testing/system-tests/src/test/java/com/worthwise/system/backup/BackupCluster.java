@@ -1,0 +1,178 @@
+package com.worthwise.system.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.model.BackupStatus;
+import com.worthwise.client.model.Operation;
+import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.history.ApiConnection.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A simulated cluster with a bucket, and the requests of the backup's tests. */
+final class BackupCluster {
+    static final String URL = "s3://bucket/prefix";
+    static final Duration TIMEOUT = ClusterOperator.RECOVERY_TIMEOUT;
+
+    final SimulatedCluster cluster;
+    final ClusterOperator operator;
+
+    BackupCluster(long seed, String topology, SimulatedObjectStore bucket, String... keysAndValues) {
+        Map<String, String> settings = new TreeMap<>();
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            settings.put(keysAndValues[index], keysAndValues[index + 1]);
+        }
+        cluster = new SimulatedCluster(seed, topology, settings, 0, bucket);
+        operator = cluster.getOperator();
+    }
+
+    /** Returns a text of one chunk for each of {@code paragraphIds}. */
+    static String createText(int... paragraphIds) {
+        return Arrays.stream(paragraphIds)
+                .mapToObj(id -> new SplittableRandom(id)
+                        .ints(150, 0, 100_000)
+                        .mapToObj(word -> "w" + word)
+                        .collect(Collectors.joining(" ")))
+                .collect(Collectors.joining("\n\n"));
+    }
+
+    /** Sends a request until it is neither refused for the moment nor unanswered. */
+    Reply sendUntilAnswered(String method, String uri, Object body) {
+        return operator.waitForValue(
+                method + " " + uri,
+                TIMEOUT,
+                () -> Optional.of(operator.sendRequest(method, uri, body))
+                        .filter(reply -> reply.status() >= 200 && reply.status() < 500 && reply.status() != 429));
+    }
+
+    JsonNode requireSuccess(String method, String uri, Object body) {
+        Reply reply = sendUntilAnswered(method, uri, body);
+        assertThat(reply.status())
+                .as("%s %s: %s", method, uri, reply.parseTree())
+                .isBetween(200, 204);
+        return reply.parseTree();
+    }
+
+    long putDocument(String workspaceId, String documentId, Map<String, ?> fields) {
+        return requireSuccess("PUT", "/v1/workspaces/" + workspaceId + "/documents/" + documentId, fields)
+                .path("version")
+                .asLong();
+    }
+
+    void putPages(String workspaceId, int pageCount) {
+        for (int index = 0; index < pageCount; index++) {
+            putDocument(
+                    workspaceId,
+                    "page-" + index,
+                    Map.of(
+                            "text",
+                            createText(IntStream.range(8 * index, 8 * index + 8).toArray())));
+        }
+    }
+
+    /** Runs an operation to its end, and starts it again after a change of the controller's leader, as the command does. */
+    Operation runOperation(String collection, Object body) {
+        while (true) {
+            String uri = "/v1/admin/operations/"
+                    + requireSuccess("POST", "/v1/admin/" + collection, body)
+                            .path("operation_id")
+                            .asText();
+            Reply last = operator.waitForValue(
+                    collection,
+                    TIMEOUT,
+                    () -> Optional.of(sendUntilAnswered("GET", uri, null))
+                            .filter(reply -> reply.status() != 200
+                                    || !reply.parseBody(Operation.class).isRunning()));
+            if (last.status() == 200) {
+                return last.parseBody(Operation.class);
+            }
+        }
+    }
+
+    /** Returns the detail of an operation that must end in {@code expectedState}. */
+    String requireOutcome(String expectedState, String collection, Object body) {
+        Operation operation = runOperation(collection, body);
+        assertThat(operation.state()).as("%s", operation).isEqualTo(expectedState);
+        return operation.detail();
+    }
+
+    String restoreBackup(RestoreRequest request) {
+        return requireOutcome("succeeded", "restores", request);
+    }
+
+    /** Waits for the embedder, flushes, and returns the time of the newest restore point. */
+    String flushBackup() {
+        waitUntilEmbedded();
+        requireOutcome("succeeded", "backup/flushes", Map.of());
+        return getStatus().newestTime();
+    }
+
+    void waitUntilEmbedded() {
+        cluster.waitFor(Duration.ofSeconds(2));
+        operator.waitForValue(
+                "the embedder",
+                TIMEOUT,
+                () -> operator.findStatus("")
+                        .filter(status -> status.shards().stream()
+                                .flatMap(shard -> shard.replicas().stream())
+                                .allMatch(replica -> replica.isServing() && replica.pendingCount() == 0)));
+    }
+
+    long countEmbeddedChunks() {
+        return cluster.sumCounter("worthwise.vector.chunks.embedded");
+    }
+
+    BackupStatus getStatus() {
+        return sendUntilAnswered("GET", "/v1/admin/backup", null).parseBody(BackupStatus.class);
+    }
+
+    /** Returns the live documents and the tombstones of a workspace, with their versions, readers and source versions. */
+    List<JsonNode> listRecords(String workspaceId) {
+        List<JsonNode> records = new ArrayList<>();
+        String query = "";
+        do {
+            JsonNode page = sendUntilAnswered("GET", "/v1/workspaces/" + workspaceId + "/records" + query, null)
+                    .parseTree();
+            page.path("records").forEach(records::add);
+            query = page.path("next_cursor").isTextual()
+                    ? "?cursor=" + page.path("next_cursor").asText()
+                    : "";
+        } while (!query.isEmpty());
+        return records;
+    }
+
+    /** Returns every workspace, its records, and the versions of its documents. */
+    List<JsonNode> listContent() {
+        List<JsonNode> content = new ArrayList<>();
+        for (JsonNode workspace : requireSuccess("GET", "/v1/workspaces", null).path("workspaces")) {
+            String workspaceId = workspace.required("workspace_id").asText();
+            content.add(workspace);
+            content.addAll(listRecords(workspaceId));
+            sendUntilAnswered("GET", "/v1/workspaces/" + workspaceId + "/documents?limit=1000", null)
+                    .parseTree()
+                    .path("documents")
+                    .forEach(content::add);
+        }
+        assertThat(content).isNotEmpty();
+        return content;
+    }
+
+    void verifyStores() {
+        waitUntilEmbedded();
+        Operation.Verification result = runOperation("verifications", Map.of()).result();
+        assertThat(result.checkedDocumentCount()).isPositive();
+        assertThat(result.countDifferences()).isZero();
+    }
+}

@@ -1,0 +1,346 @@
+package com.worthwise.system.backup;
+
+import static com.worthwise.system.backup.BackupCluster.URL;
+import static com.worthwise.system.backup.BackupCluster.createText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.history.ApiConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class BackupSimulationTest {
+    private static final String DOCUMENTS = "/v1/workspaces/notes/documents/";
+    private static final RestoreRequest RESTORE = RestoreRequest.ofCluster(URL, null, false);
+
+    private final SimulatedObjectStore bucket = new SimulatedObjectStore();
+
+    @Test
+    void restoresVersionsKeysAndVectorsOfAnEarlierTimeIntoAnotherSize() {
+        BackupCluster source = startSource();
+        source.putPages("later-deleted", 2);
+        String keyId = source.requireSuccess(
+                        "POST", "/v1/admin/keys", Map.of("name", "revoked later", "scopes", List.of("read")))
+                .path("key_id")
+                .asText();
+        source.requireSuccess("POST", "/v1/admin/keys", Map.of("name", "kept", "scopes", List.of("read")));
+        source.requireOutcome("succeeded", "splits", Map.of("store", "log", "workspace_id", "notes"));
+        editNotes(source);
+        String time = source.flushBackup();
+        List<JsonNode> content = source.listContent();
+        source.requireSuccess("DELETE", "/v1/workspaces/later-deleted", null);
+        source.requireSuccess("DELETE", "/v1/admin/keys/" + keyId, null);
+        source.flushBackup();
+        long lastVersion = source.putDocument("notes", "page-0", Map.of("text", "in no restore point"));
+
+        BackupCluster target = new BackupCluster(2, "all=5", bucket, "log.initial_partition_count", "5");
+        assertThat(target.restoreBackup(RestoreRequest.ofCluster(URL, time, false)))
+                .contains(time)
+                .endsWith("deleted later: later-deleted");
+
+        assertThat(target.listContent()).containsExactlyElementsOf(content);
+        assertThat(target.requireSuccess("GET", "/v1/admin/keys", null))
+                .isEqualTo(source.requireSuccess("GET", "/v1/admin/keys", null));
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+        assertThat(target.putDocument("notes", "page-0", Map.of("text", "new"))).isGreaterThan(lastVersion);
+    }
+
+    @Test
+    void namesEachMissingOrDamagedObjectAndContinuesOnceItIsBack() {
+        BackupCluster source = startSource();
+        editNotes(source);
+        source.flushBackup();
+        List<String> names = bucket.getObjects().keySet().stream()
+                .filter(name -> name.startsWith("data/"))
+                .toList();
+        for (String name : names) {
+            ByteString intact = bucket.getObjects().remove(name);
+            assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
+                    .contains(name + " is missing");
+            bucket.getObjects().put(name, intact);
+        }
+
+        BackupCluster target = new BackupCluster(2, "all=3", bucket);
+        Map<String, ByteString> intactObjects = new TreeMap<>();
+        names.forEach(name -> intactObjects.put(
+                name,
+                bucket.getObjects().put(name, bucket.getObjects().get(name).concat(ByteString.copyFromUtf8("x")))));
+        while (!intactObjects.isEmpty()) {
+            String detail = target.requireOutcome("failed", "restores", RESTORE);
+            String named = intactObjects.keySet().stream()
+                    .filter(name -> detail.contains(name + " is damaged"))
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError(detail));
+            assertThat(target.operator
+                            .sendRequest("GET", DOCUMENTS + "page-0", null)
+                            .status())
+                    .isEqualTo(503);
+            assertThat(target.operator
+                            .sendRequest("PUT", DOCUMENTS + "page-0", Map.of("text", "early"))
+                            .status())
+                    .isEqualTo(503);
+            bucket.getObjects().put(named, intactObjects.remove(named));
+        }
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+    }
+
+    @Test
+    void refusesAWrittenClusterAnotherModelAndATimeBeforeTheBackup() {
+        BackupCluster source = startSource();
+        assertThat(source.requireOutcome("failed", "restores", RESTORE)).contains("has been written");
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "embedder.dimensions", "128");
+        assertThat(target.requireOutcome(
+                        "failed", "restores", RestoreRequest.ofCluster(URL, "2001-01-01T00:00:00Z", false)))
+                .contains("no restore point up to");
+        assertThat(target.requireOutcome("failed", "restores", RESTORE))
+                .contains("embedder.dimensions=64", "--skip-vectors");
+
+        target.restoreBackup(new RestoreRequest(URL, null, false, true, null, null, false, false));
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks())
+                .isEqualTo(source.countEmbeddedChunks())
+                .isPositive();
+    }
+
+    @Test
+    void servesAndReportsLagWhileTheBucketIsUnreachableOrFull() {
+        BackupCluster source = startSource();
+        for (SimulatedObjectStore.Faults faults :
+                List.of(SimulatedObjectStore.Faults.UNREACHABLE, SimulatedObjectStore.Faults.FULL)) {
+            bucket.setFaults(faults);
+            assertThat(source.operator
+                            .sendRequest(
+                                    "PUT", DOCUMENTS + "full-" + faults.full(), Map.of("text", "during the outage"))
+                            .status())
+                    .isEqualTo(200);
+            assertThat(source.requireOutcome("failed", "backup/flushes", Map.of()))
+                    .contains("the simulated bucket");
+            source.requireOutcome("succeeded", "compactions", Map.of());
+            assertThat(source.getStatus().state()).isEqualTo("failing");
+            assertThat(source.cluster.listNodes("log").stream()
+                            .mapToDouble(name -> source.cluster
+                                    .findProcess(name)
+                                    .getMeterRegistry()
+                                    .get("worthwise.backup.lag.seconds")
+                                    .gauge()
+                                    .value())
+                            .sum())
+                    .isGreaterThan(60);
+            bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+            source.flushBackup();
+            assertThat(source.getStatus().lagMs()).isLessThan(15_000);
+        }
+
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+    }
+
+    @Test
+    void deletesRemovedContentWithinTheStatedTimeAndKeepsEveryRetainedPoint() {
+        BackupCluster source = new BackupCluster(
+                1, "all=3", bucket, "backup.url", URL, "backup.interval", "1s", "backup.retention", "100s");
+        bucket.getObjects().put("data/0-foreign", ByteString.EMPTY);
+        source.putPages("notes", 3);
+        source.putDocument("removed", "secret-id", Map.of("title", "secret-title", "text", "text"));
+        source.flushBackup();
+        source.requireSuccess("DELETE", "/v1/workspaces/removed", null);
+        Predicate<ByteString> hasSecret =
+                object -> object.toString(StandardCharsets.ISO_8859_1).contains("secret-");
+
+        source.cluster.waitFor(Duration.ofSeconds(95));
+        assertThat(bucket.getObjects().values()).anyMatch(hasSecret);
+        source.cluster.waitFor(Duration.ofSeconds(40));
+        assertThat(bucket.getObjects().values()).noneMatch(hasSecret);
+
+        assertThat(bucket.getObjects()).containsKey("data/0-foreign");
+        source.requireOutcome("succeeded", "backup/verifications", Map.of());
+        List<JsonNode> content = source.listContent();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RestoreRequest.ofCluster(
+                URL,
+                Instant.parse(source.getStatus().newestTime()).minusSeconds(99).toString(),
+                false));
+        assertThat(target.listContent()).containsExactlyElementsOf(content);
+    }
+
+    @Test
+    void leavesTheBackupOfAnotherClusterAloneUntilItTakesItOver() {
+        BackupCluster source = startSource();
+        Map<String, ByteString> objects = Map.copyOf(bucket.getObjects());
+        BackupCluster target = new BackupCluster(2, "all=3", bucket, "backup.url", URL, "backup.retention", "20s");
+        target.cluster.waitFor(Duration.ofSeconds(60));
+        assertThat(target.getStatus().state()).isEqualTo("foreign");
+        assertThat(target.requireOutcome("failed", "backup/flushes", Map.of())).contains("another cluster");
+        assertThat(bucket.getObjects()).isEqualTo(objects);
+
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, true));
+        target.putDocument("notes", "after", Map.of("text", "after the take-over"));
+        target.flushBackup();
+
+        objects = Map.copyOf(bucket.getObjects());
+        source.cluster.waitFor(Duration.ofSeconds(15));
+        assertThat(source.operator
+                        .sendRequest("GET", DOCUMENTS + "page-0", null)
+                        .status())
+                .isEqualTo(503);
+        assertThat(source.operator
+                        .sendRequest("PUT", DOCUMENTS + "page-0", Map.of("text", "late"))
+                        .status())
+                .isEqualTo(503);
+        assertThat(bucket.getObjects()).isEqualTo(objects);
+        BackupCluster third = new BackupCluster(3, "all=1", bucket);
+        third.restoreBackup(RESTORE);
+        assertThat(third.listContent()).containsExactlyElementsOf(target.listContent());
+    }
+
+    @Test
+    void restoresOneWorkspaceSoThatAReplayOfItsLaterChangesApplies() {
+        BackupCluster source = startSource();
+        editNotes(source);
+        String time = source.flushBackup();
+        List<JsonNode> records = removeVersions(source.listRecords("notes"));
+        Map<String, Object> laterChange = Map.of("text", "later", "source_version", 9);
+        long laterVersion = source.putDocument("notes", "versioned", laterChange);
+        source.putDocument("notes", "added", Map.of("text", "later"));
+        source.putDocument("other", "kept", Map.of("text", "later"));
+        source.waitUntilEmbedded();
+        long embeddedCount = source.countEmbeddedChunks();
+
+        assertThat(source.requireOutcome(
+                        "failed", "restores", RestoreRequest.ofWorkspace(URL, time, "notes", null, false)))
+                .contains("--overwrite");
+        assertThat(source.requireOutcome(
+                        "failed", "restores", RestoreRequest.ofWorkspace(URL, time, "other", null, true)))
+                .contains("does not exist");
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", "copy", false));
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+
+        assertThat(removeVersions(source.listRecords("notes"))).containsExactlyElementsOf(records);
+        assertThat(removeVersions(source.listRecords("copy"))).containsExactlyElementsOf(records);
+        assertThat(source.listRecords("other")).hasSize(1);
+        assertThat(source.requireSuccess("GET", DOCUMENTS + "versioned", null)
+                        .path("version")
+                        .asLong())
+                .isGreaterThan(laterVersion);
+        source.verifyStores();
+        assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount);
+        assertThat(source.sendUntilAnswered("PUT", DOCUMENTS + "page-2", Map.of("text", "stale", "source_version", 6))
+                        .status())
+                .isEqualTo(409);
+        source.putDocument("notes", "versioned", laterChange);
+        assertThat(source.requireSuccess("GET", DOCUMENTS + "versioned", null)
+                        .path("text")
+                        .asText())
+                .isEqualTo("later");
+    }
+
+    @ParameterizedTest(name = "cancelled {0}")
+    @ValueSource(booleans = {false, true})
+    void refusesRequestsToAWorkspaceWhoseRestoreWasInterrupted(boolean cancelled) {
+        BackupCluster source = startSource();
+        List<JsonNode> records = removeVersions(source.listRecords("notes"));
+        RestoreRequest restore = RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true);
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
+        String uri = "/v1/admin/operations/"
+                + source.requireSuccess("POST", "/v1/admin/restores", restore)
+                        .path("operation_id")
+                        .asText();
+        source.operator.waitForValue(
+                "the writes",
+                BackupCluster.TIMEOUT,
+                () -> Optional.of(source.requireSuccess("GET", uri, null)
+                                .path("detail")
+                                .asText())
+                        .filter("writing the documents"::equals));
+        source.cluster.listNodes("log").forEach(source.cluster::killNode);
+        source.cluster.listNodes("log").forEach(source.cluster::startNode);
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        IntStream.range(0, 8).forEach(index -> source.putPages("other-" + index, 1));
+
+        for (ApiConnection.Reply reply : List.of(
+                source.operator.sendRequest("GET", DOCUMENTS + "page-0", null),
+                source.operator.sendRequest("PUT", DOCUMENTS + "page-0", Map.of("text", "x")),
+                source.operator.sendRequest(
+                        "POST", "/v1/workspaces/notes/search", Map.of("query", "x", "principals", List.of("user"))))) {
+            assertThat(reply.status()).as("%s", reply.parseTree()).isEqualTo(503);
+            assertThat(reply.parseTree().toString()).contains("being restored");
+        }
+        source.flushBackup();
+        assertThat(source.requireOutcome(
+                        "failed", "restores", RestoreRequest.ofWorkspace(URL, null, "notes", "copy", false)))
+                .contains("was being restored");
+
+        if (cancelled) {
+            source.restoreBackup(new RestoreRequest(null, null, false, false, "notes", null, false, true));
+            assertThat(source.operator
+                            .sendRequest("GET", DOCUMENTS + "page-0", null)
+                            .status())
+                    .isEqualTo(410);
+        } else {
+            source.restoreBackup(restore);
+            assertThat(removeVersions(source.listRecords("notes"))).containsExactlyElementsOf(records);
+        }
+    }
+
+    @Test
+    void fillsAVectorShardThatLostEveryReplicaFromTheBackup() {
+        BackupCluster source = new BackupCluster(1, SimulatedCluster.SEPARATE_ROLES, bucket, "backup.url", URL);
+        source.putPages("notes", 10);
+        source.flushBackup();
+        long embeddedCount = source.countEmbeddedChunks();
+
+        List<String> names = source.cluster.listNodes("vector");
+        names.forEach(source.cluster::killNode);
+        names.forEach(source.cluster::emptyDisk);
+        names.forEach(source.cluster::startNode);
+
+        source.verifyStores();
+        assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount).isPositive();
+    }
+
+    private BackupCluster startSource() {
+        BackupCluster source = new BackupCluster(1, "all=3", bucket, "backup.url", URL);
+        source.putPages("notes", 10);
+        source.flushBackup();
+        return source;
+    }
+
+    /** Writes a delta and a patch, whose text is in an earlier object, and a tombstone and a document with source versions. */
+    private static void editNotes(BackupCluster source) {
+        source.putDocument("notes", "page-0", Map.of("text", createText(0, 1, 2, 3, 4, 5, 6, 1000)));
+        source.requireSuccess("PATCH", DOCUMENTS + "page-1", Map.of("readers", List.of("ada")));
+        source.requireSuccess("DELETE", DOCUMENTS + "page-2?source_version=7", null);
+        source.putDocument("notes", "versioned", Map.of("text", "earlier", "source_version", 5));
+        source.requireOutcome("succeeded", "compactions", Map.of());
+    }
+
+    private static List<JsonNode> removeVersions(List<JsonNode> records) {
+        assertThat(records).isNotEmpty();
+        return records.stream()
+                .<JsonNode>map(record -> ((ObjectNode) record).without(List.of("version", "workspace_id")))
+                .toList();
+    }
+}
