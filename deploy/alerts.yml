@@ -124,6 +124,11 @@ groups:
         expr: increase(worthwise_control_verification_differences_total[1h]) > 0
         labels: { severity: critical }
         annotations: { summary: "A verification found store rows that differ from the log" }
+      - alert: WorthwiseBackupLagging
+        expr: worthwise_backup_lag_seconds > 300 or worthwise_backup_failing > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The backup is behind or keeps failing" }
       - alert: WorthwiseCertificateExpiring
         expr: worthwise_tls_certificate_expiry_seconds - time() < 30 * 86400
         labels: { severity: warning }

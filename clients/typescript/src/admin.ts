@@ -1,5 +1,5 @@
 import { type Effect, encodeId, type GatewayPool, timers } from "./gateways.js";
-import type { ApiKey, ClusterStatus, Operation, Store } from "./types.js";
+import type { ApiKey, BackupStatus, ClusterStatus, Operation, RestoreRequest, Store } from "./types.js";
 
 const POLL_INTERVAL_MS = 200;
 
@@ -34,6 +34,24 @@ export class AdminClient {
 
   async startDrain(nodeName: string): Promise<string> {
     return this.#startOperation("drains", "write", { node: nodeName });
+  }
+
+  async getBackupStatus(): Promise<BackupStatus> {
+    return this.#sendRequest("GET", "backup", "read");
+  }
+
+  async startBackupFlush(): Promise<string> {
+    return this.#startOperation("backup/flushes", "idempotent_write", {});
+  }
+
+  /** An omitted `url` selects the cluster's own backup. */
+  async startBackupVerification(url?: string): Promise<string> {
+    return this.#startOperation("backup/verifications", "idempotent_write", { from: url });
+  }
+
+  /** Starts a restore, or continues one that was interrupted. */
+  async startRestore(request: RestoreRequest): Promise<string> {
+    return this.#startOperation("restores", request.workspace_id === undefined ? "idempotent_write" : "write", request);
   }
 
   async getOperation(operationId: string): Promise<Operation> {
