@@ -129,17 +129,16 @@ final class WorkspaceRestore {
     }
 
     private CompletableFuture<BackupJobStatus> replaceDocuments(ObjectChain chain, boolean targetExists) {
-        WriteOperation opening = WriteOperation.newBuilder()
+        WriteOperation.Builder opening = WriteOperation.newBuilder()
                 .setKey(targetKey)
-                .setPutWorkspace(PutWorkspace.getDefaultInstance())
-                .build();
+                .setPutWorkspace(PutWorkspace.getDefaultInstance());
         return (targetExists
-                        ? writeOperation(cluster, deletionId, createDeletion(cluster, targetKey))
-                        : CompletableFuture.completedFuture(true))
+                        ? writeOperation(cluster, deletionId, createDeletion(cluster, targetKey)).thenApply(opening::setIfVersion)
+                        : CompletableFuture.completedFuture(opening))
                 .thenCompose(_ -> cluster.applyStep(
                         targetKey,
                         RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true)))
-                .thenCompose(_ -> writeOperation(cluster, restoreId, opening))
+                .thenCompose(_ -> writeOperation(cluster, restoreId, opening.build()))
                 .thenCompose(_ -> replayChain(chain, restoreId, cluster.startPhase("writing the documents", 0.4, 0.9)))
                 .thenCompose(counts -> cluster.waitForStores(
                                 targetRange, cluster.startPhase("waiting for the stores", 0.9, 1))
@@ -182,7 +181,7 @@ final class WorkspaceRestore {
                 .build();
     }
 
-    private static CompletableFuture<Boolean> writeOperation(
+    private static CompletableFuture<Long> writeOperation(
             RestoreCluster cluster, long restoreId, WriteOperation operation) {
         return cluster.retryStep(() -> FencedWrites.sendOperations(
                         cluster.tasks(), cluster.context().getNode().router(), restoreId, List.of(operation))
@@ -193,7 +192,7 @@ final class WorkspaceRestore {
                                 "the log refused " + operation.getKindCase() + ": "
                                         + response.getResults(0).getOutcome());
                     }
-                    return true;
+                    return response.getResults(0).getVersion();
                 }));
     }
 }

@@ -1,5 +1,6 @@
 package com.worthwise.system.backup;
 
+import com.worthwise.testkit.history.ApiConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.RestoreRequest;
@@ -107,6 +108,9 @@ class BackupFaultsSimulationTest {
                 seed + 2000, TOPOLOGIES.get(Math.floorMod(seed + 1, 3)), bucket, "log.initial_partition_count", "3");
         bucket.setFaults(new SimulatedObjectStore.Faults(0.1, Duration.ofSeconds(2), false));
         target.requireSuccess("POST", "/v1/admin/restores", RESTORE);
+        // The command repeats its request too. A restarted store serves only once the restore has continued to its end.
+        ApiConnection command = target.cluster.createConnection();
+        command.getLoop().scheduleRepeatedly(Duration.ofSeconds(5), () -> command.sendRequest("POST", "/v1/admin/restores", RESTORE));
         target.cluster.waitFor(Duration.ofSeconds(random.nextInt(10)));
         new RandomFaults(
                         target.cluster,
@@ -122,6 +126,7 @@ class BackupFaultsSimulationTest {
                         Duration.ofSeconds(6),
                         System.out::println)
                 .injectFaults(Duration.ofSeconds(20));
+        command.getLoop().close();
         target.restoreBackup(RESTORE);
         assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
         target.verifyStores();
