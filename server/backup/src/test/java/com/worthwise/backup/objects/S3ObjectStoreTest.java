@@ -82,11 +82,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         server = builder.start();
         try (S3Client client = createClient(SECRET_KEY)) {
             retryUntilStarted(log, () -> client.createBucket(request -> request.bucket("backups")));
+            // The server accepts requests before it can create the volumes that a large object needs.
             retryUntilStarted(
                     log,
                     () -> client.putObject(
                             request -> request.bucket("backups").key("probe"),
-                            RequestBody.fromBytes(new byte[1 << 16])));
+                            RequestBody.fromBytes(new byte[9 << 20])));
         }
     }
 
