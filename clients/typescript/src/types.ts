@@ -197,3 +197,27 @@ export interface ApiKey {
   workspace_ids: string[];
   revoked: boolean;
 }
+
+/** Times are in ISO 8601, and null without a restore point. */
+export interface BackupStatus {
+  state: "disabled" | "starting" | "running" | "failing" | "foreign";
+  url: string | null;
+  detail: string;
+  oldest_time: string | null;
+  newest_time: string | null;
+  lag_ms: number;
+  vector_lag_ms: number;
+  size_bytes: number;
+}
+
+/** Without `workspace_id` it restores the whole cluster. `from` is required unless `cancel` is set. */
+export interface RestoreRequest {
+  from?: string;
+  at?: string;
+  take_over?: boolean;
+  skip_vectors?: boolean;
+  workspace_id?: string;
+  as?: string;
+  overwrite?: boolean;
+  cancel?: boolean;
+}

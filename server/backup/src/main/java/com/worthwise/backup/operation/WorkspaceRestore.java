@@ -129,11 +129,11 @@ final class WorkspaceRestore {
     }
 
     private CompletableFuture<BackupJobStatus> replaceDocuments(ObjectChain chain, boolean targetExists) {
-        WriteOperation.Builder opening = WriteOperation.newBuilder()
-                .setKey(targetKey)
-                .setPutWorkspace(PutWorkspace.getDefaultInstance());
+        WriteOperation.Builder opening =
+                WriteOperation.newBuilder().setKey(targetKey).setPutWorkspace(PutWorkspace.getDefaultInstance());
         return (targetExists
-                        ? writeOperation(cluster, deletionId, createDeletion(cluster, targetKey)).thenApply(opening::setIfVersion)
+                        ? writeOperation(cluster, deletionId, createDeletion(cluster, targetKey))
+                                .thenApply(opening::setIfVersion)
                         : CompletableFuture.completedFuture(opening))
                 .thenCompose(_ -> cluster.applyStep(
                         targetKey,

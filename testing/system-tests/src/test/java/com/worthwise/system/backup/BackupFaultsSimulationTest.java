@@ -1,6 +1,5 @@
 package com.worthwise.system.backup;
 
-import com.worthwise.testkit.history.ApiConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.RestoreRequest;
@@ -10,6 +9,7 @@ import com.worthwise.system.simulation.SimulationSeeds;
 import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.FaultKind;
 import com.worthwise.testkit.fault.RandomFaults;
+import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.CheckedTraffic;
 import com.worthwise.testkit.scenario.CheckedLoad;
 import java.time.Duration;
@@ -110,7 +110,9 @@ class BackupFaultsSimulationTest {
         target.requireSuccess("POST", "/v1/admin/restores", RESTORE);
         // The command repeats its request too. A restarted store serves only once the restore has continued to its end.
         ApiConnection command = target.cluster.createConnection();
-        command.getLoop().scheduleRepeatedly(Duration.ofSeconds(5), () -> command.sendRequest("POST", "/v1/admin/restores", RESTORE));
+        command.getLoop()
+                .scheduleRepeatedly(
+                        Duration.ofSeconds(5), () -> command.sendRequest("POST", "/v1/admin/restores", RESTORE));
         target.cluster.waitFor(Duration.ofSeconds(random.nextInt(10)));
         new RandomFaults(
                         target.cluster,
