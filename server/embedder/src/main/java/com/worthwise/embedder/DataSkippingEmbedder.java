@@ -43,6 +43,11 @@ public final class DataSkippingEmbedder extends ForwardingEmbedder {
     }
 
     @Override
+    public boolean mayHaveTruncated(ByteString text) {
+        return super.mayHaveTruncated(text) && super.mayHaveTruncated(EncodedData.removeData(text));
+    }
+
+    @Override
     public boolean exceedsInputLimit(ByteString text) {
         return super.exceedsInputLimit(text) && super.exceedsInputLimit(EncodedData.removeData(text));
     }

@@ -21,6 +21,11 @@ public interface Embedder {
         return false;
     }
 
+    /** Returns true if the vector just returned for {@code text} may omit its end, because measuring the input limit failed. */
+    default boolean mayHaveTruncated(ByteString text) {
+        return false;
+    }
+
     String getModel();
 
     int getDimensions();

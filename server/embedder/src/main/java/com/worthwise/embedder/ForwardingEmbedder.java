@@ -18,6 +18,11 @@ public abstract class ForwardingEmbedder implements Embedder {
     }
 
     @Override
+    public boolean mayHaveTruncated(ByteString text) {
+        return delegate.mayHaveTruncated(text);
+    }
+
+    @Override
     public boolean exceedsInputLimit(ByteString text) {
         return delegate.exceedsInputLimit(text);
     }

@@ -35,7 +35,7 @@ final class TextAnalyzer {
     private static final byte SEPARATOR = 0;
     private static final byte CONNECTOR = 1;
     private static final byte WORD_PART = 2;
-    /** Can end a word, as in C++, but cannot start one. */
+    /** Can end a word, as in C++, but cannot start one. Markdown escapes a sign with a backslash. */
     private static final byte SIGN = 3;
 
     private static final byte[] BYTE_CLASSES = classifyBytes();
@@ -221,7 +221,7 @@ final class TextAnalyzer {
                 classes[value] = WORD_PART;
             } else if ("-_.'`".indexOf(value) >= 0) {
                 classes[value] = CONNECTOR;
-            } else if (value == '+' || value == '#') {
+            } else if (value == '+' || value == '#' || value == '\\') {
                 classes[value] = SIGN;
             }
         }

@@ -26,6 +26,9 @@ class AnalysisTest {
             C++           | “C++’s” rules
             c#            | (C#10)
             C#            | C♯
+            C#            | Markdown escapes C\\#
+            C++           | C\\+\\+ guide
+            users         | C:\\Users\\ann
             g++           | run `g++-12`
             notepad       | Notepad++
             Notepad++     | notepad

@@ -102,6 +102,11 @@ public final class EncodedData {
         if (size < MIN_DATA_BYTES && !endsDataUri) {
             return false;
         }
+        // Names have more hyphens and underscores than the 3% of URL-safe Base64, and no Base64 has them beside slashes.
+        int separatorCount = countCharacters(text, start, end, '-', '-') + countCharacters(text, start, end, '_', '_');
+        if (separatorCount >= size * (countCharacters(text, start, end, '/', '/') > 0 ? 0.01 : 0.07)) {
+            return false;
+        }
         int upperCaseCount = countCharacters(text, start, end, 'A', 'Z');
         int lowerCaseCount = countCharacters(text, start, end, 'a', 'z');
         // Paths and camel-case names have fewer capitals. Constants and gene sequences have no lower case.

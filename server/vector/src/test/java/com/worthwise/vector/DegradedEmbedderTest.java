@@ -321,10 +321,12 @@ class DegradedEmbedderTest {
         assertThat(cluster.readFreshness(1, "w").getRejectedChunkCount()).isZero();
 
         cluster.embedder.faults = _ -> null;
+        cluster.waitUntilEmbedded(2, Duration.ofSeconds(10));
         cluster.runFor(200_000);
 
-        cluster.assertConverged();
+        assertThat(cluster.getReplica(1).getMeter("chunks.provisional")).isZero();
         assertThat(cluster.getReplica(2).getMeter("chunks.provisional")).isZero();
+        cluster.assertConverged();
         assertThat(cluster.embedder.embeddedTexts).contains(text);
     }
 

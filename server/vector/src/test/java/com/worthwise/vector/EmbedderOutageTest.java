@@ -27,7 +27,7 @@ class EmbedderOutageTest {
         cluster.embedder.faults = _ -> null;
         cluster.runFor(15_000);
 
-        assertThat(sampleOutage(100)).containsOnly(false);
+        assertThat(sampleOutage(200)).containsOnly(false);
     }
 
     @Test
@@ -54,7 +54,7 @@ class EmbedderOutageTest {
         cluster.runFor(500);
         cluster.embedder.faults = _ -> null;
 
-        assertThat(sampleOutage(60)).containsOnly(false);
+        assertThat(sampleOutage(200)).containsOnly(false);
     }
 
     @Test

@@ -85,6 +85,22 @@ class RetryQueueTest {
     }
 
     @Test
+    void vectorIsProvisionalUntilTheInputLimitIsMeasured() {
+        cluster.embedder.inputLimitUnmeasured = true;
+        cluster.log.putDocument("w", "page", LONG_TEXT);
+        cluster.runFor(5000);
+        assertThat(cluster.getReplica(2).getMeter("chunks.provisional")).isEqualTo(1);
+
+        cluster.embedder.inputLimitUnmeasured = false;
+        cluster.embedder.knownInputLimitBytes = 400;
+        cluster.embedder.embeddedTexts.clear();
+        cluster.runFor(60_000);
+
+        assertRetryQueuesEmpty(1, 2);
+        assertThat(String.join("", cluster.embedder.embeddedTexts)).isEqualTo(LONG_TEXT);
+    }
+
+    @Test
     void copyOfTheRowsReplacesAProvisionalVectorWithoutItsSource() {
         storeProvisionalVector();
         TestReplica copy = cluster.startReplica(3, cluster.createShard(KeyRanges.ALL_KEYS, 3));

@@ -36,6 +36,7 @@ final class ScriptedEmbedder implements Embedder {
     Supplier<Duration> serviceTime = () -> Duration.ZERO;
 
     int workerCount = 1;
+    boolean inputLimitUnmeasured;
     int knownInputLimitBytes = Integer.MAX_VALUE;
 
     /** Returns the failure of a call, or null. */
@@ -97,6 +98,11 @@ final class ScriptedEmbedder implements Embedder {
             simulation.schedule(latency.plusNanos(busyUntilNanos - simulation.getNowNanos()), completion);
         }
         return result;
+    }
+
+    @Override
+    public boolean mayHaveTruncated(ByteString text) {
+        return inputLimitUnmeasured;
     }
 
     @Override

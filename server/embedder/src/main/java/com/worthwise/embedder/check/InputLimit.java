@@ -30,6 +30,9 @@ final class InputLimit {
     private static final long FIRST_BACKOFF_MILLIS = 5000;
     private static final long MAX_BACKOFF_MILLIS = 86_400_000;
 
+    /** At this backoff the server counts as refusing the measurement, so that its chunks are not retried forever. */
+    private static final long REFUSAL_BACKOFF_MILLIS = 600_000;
+
     /** Cosine distances up to this, plus a multiple of that between two vectors of one input, are numeric noise. */
     private static final double MIN_DISTANCE = 1e-5;
 
@@ -64,7 +67,7 @@ final class InputLimit {
 
     private long expiryMillis = Long.MAX_VALUE;
     private long retryMillis = Long.MIN_VALUE;
-    private long backoffMillis;
+    private volatile long backoffMillis;
     private CompletableFuture<?> measurement = CompletableFuture.completedFuture(true);
 
     InputLimit(Unit unit, CheckRequests requests) {
@@ -76,6 +79,15 @@ final class InputLimit {
     boolean isExceededBy(ByteString text) {
         int current = limit;
         return text.size() > current && unit.measureText(text) > current;
+    }
+
+    /** Also returns true if {@code text} is longer than the measured size, because a recent measurement has failed. */
+    boolean mayBeExceededBy(ByteString text) {
+        return (backoffMillis > 0 && awaitsMeasurement(text)) || isExceededBy(text);
+    }
+
+    private synchronized boolean awaitsMeasurement(ByteString text) {
+        return backoffMillis < REFUSAL_BACKOFF_MILLIS && limit == UNLIMITED && unit.measureText(text) > measuredSize;
     }
 
     /** Completes once {@link #isExceededBy} is right for {@code texts}, or the measurement has failed. Never fails. */

@@ -63,6 +63,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     /** The {@code model} of the latest response in mode {@code REFUSED} decided the mismatch, so only a call can end it. */
     private volatile boolean decidedByName;
 
+    /** True once the server has answered a request that had both a caller's texts and the reference text. */
+    private volatile boolean combinedRequestAccepted;
+
     // Confined to the timer.
     private long lastStoredCheckMillis;
 
@@ -134,6 +137,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         if (!hasRecord && !embedsDocuments) {
             return client.embedTexts(texts);
         }
+        if (requiresCombinedRequest()) {
+            return sendCombinedRequest(texts);
+        }
         boolean checkDue =
                 embedsDocuments || getNowMillis() >= uncheckedUntilMillis || getNowMillis() < probationEndMillis;
         return checkDue && hasRecord && mode == ReferenceMode.COMBINED && texts.size() < client.getMaxBatchInputs()
@@ -151,13 +157,26 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         return client.getMaxBatchBytes() - REFERENCE_TEXT.size();
     }
 
+    /** During the probation a separate check proves nothing, because it can reach another server of a load balancer. */
+    private boolean requiresCombinedRequest() {
+        return combinedRequestAccepted && getNowMillis() < probationEndMillis;
+    }
+
+    private CompletableFuture<List<float[]>> sendCombinedRequest(List<ByteString> texts) {
+        return client.embedInputs(texts, List.of(REFERENCE_TEXT)).thenApply(this::acceptCombinedResponse);
+    }
+
+    private List<float[]> acceptCombinedResponse(EmbeddingResponse response) {
+        combinedRequestAccepted = true;
+        acceptReference(response);
+        return releaseVectors(response.vectors().subList(0, response.vectors().size() - 1));
+    }
+
     private CompletableFuture<List<float[]>> embedWithReference(List<ByteString> texts) {
         return client.embedInputs(texts, List.of(REFERENCE_TEXT))
                 .handle((response, failure) -> {
                     if (failure == null) {
-                        acceptReference(response);
-                        return CompletableFuture.completedFuture(
-                                releaseVectors(response.vectors().subList(0, texts.size())));
+                        return CompletableFuture.completedFuture(acceptCombinedResponse(response));
                     }
                     if (mode == ReferenceMode.COMBINED) {
                         mode = ReferenceMode.SEPARATE;
@@ -176,8 +195,21 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     private CompletableFuture<List<float[]>> embedThenCheck(List<ByteString> texts, boolean checkDue) {
         return client.embedInputs(texts, List.of())
                 .thenCompose(response -> checkDue || !verifier.isVerifiedName(response.model())
-                        ? checkAfterCall(response.model()).thenApply(_ -> releaseVectors(response.vectors()))
+                        ? checkAfterCall(response.model()).thenCompose(_ -> releaseAfterSeparateCheck(texts, response))
                         : CompletableFuture.completedFuture(releaseVectors(response.vectors())));
+    }
+
+    /** Discards {@code response} if there is evidence that another server has answered the check. */
+    private CompletableFuture<List<float[]>> releaseAfterSeparateCheck(List<ByteString> texts, EmbeddingResponse response) {
+        List<float[]> vectors = releaseVectors(response.vectors());
+        if (!requiresCombinedRequest() && (mode == ReferenceMode.REFUSED || verifier.isKnownName(response.model()))) {
+            return CompletableFuture.completedFuture(vectors);
+        }
+        return combinedRequestAccepted
+                ? sendCombinedRequest(texts)
+                : CompletableFuture.failedFuture(new EmbeddingException(
+                        EmbeddingException.Kind.RETRYABLE,
+                        "the model check reached another server than the one with servedModel=\"" + response.model() + "\""));
     }
 
     private List<float[]> releaseVectors(List<float[]> vectors) {

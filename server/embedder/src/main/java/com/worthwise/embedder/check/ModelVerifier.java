@@ -77,6 +77,12 @@ final class ModelVerifier {
         return servedModel.equals(verifiedName);
     }
 
+    /** Returns true if {@code servedModel} is the verified name, or does not contradict the recorded one. */
+    boolean isKnownName(String servedModel) {
+        ModelRecord record = registry.findRecord();
+        return isVerifiedName(servedModel) || record == null || !isRenamed(record, servedModel);
+    }
+
     /**
      * Compares the last vector of {@code response}, which is that of the reference text. The node must have a record.
      * Returns the cause of a mismatch, or null.

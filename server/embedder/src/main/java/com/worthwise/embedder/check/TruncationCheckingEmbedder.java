@@ -35,6 +35,11 @@ public final class TruncationCheckingEmbedder extends ForwardingEmbedder {
     }
 
     @Override
+    public boolean mayHaveTruncated(ByteString text) {
+        return byteLimit.mayBeExceededBy(text) || tokenLimit.mayBeExceededBy(text);
+    }
+
+    @Override
     public boolean exceedsInputLimit(ByteString text) {
         return byteLimit.isExceededBy(text) || tokenLimit.isExceededBy(text);
     }

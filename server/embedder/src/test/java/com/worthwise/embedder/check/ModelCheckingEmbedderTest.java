@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.message.ModelRecord;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +43,23 @@ class ModelCheckingEmbedderTest {
     }
 
     @Test
-    void returnsNoWrongVectorFromALoadBalancerWithBothModels() {
+    void separateCheckUnderAnotherNameReleasesNoVector() {
+        server.settings = server.settings.with(EmbedderSettings.MAX_BATCH_INPUTS, "1");
         ModelCheckingEmbedder embedder = recordModel();
+        server.rotation = () -> {
+            boolean wrongBackend = server.requests.getLast().contains(TEXT);
+            server.modelName = wrongBackend ? "second" : "first";
+            return wrongBackend ? 1 : 0;
+        };
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.3})
+    void returnsNoWrongVectorFromALoadBalancerWithBothModels(double throttledShare) {
+        ModelCheckingEmbedder embedder = recordModel();
+        server.throttledShare = throttledShare;
         RandomGenerator random = new SplittableRandom(1);
         server.rotation = () -> random.nextInt(2);
         List<float[]> vectors = new ArrayList<>();
@@ -147,6 +163,20 @@ class ModelCheckingEmbedderTest {
         server.simulation.runFor(Duration.ofSeconds(3));
         assertThat(embedder.findMismatch()).isNull();
         assertThat(server.controllerRecord).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("A node without vectors records the model without asking the nodes that have some")
+    void acceptsTheModelOfAnEarlierReleaseAfterANodeWithoutVectorsSawAnother() {
+        server.rotation = () -> 1;
+        ModelCheckingEmbedder embedder = recordModel();
+        // A shard with the earlier release's vectors moves to the node.
+        addStoredChunk(embedder);
+
+        server.rotation = () -> 0;
+        server.simulation.runFor(Duration.ofHours(2));
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isNull();
     }
 
     @Test

@@ -44,6 +44,9 @@ final class TestServer {
     /** Selects the weights for each request, by the distance by which a vector's values are rotated. */
     IntSupplier rotation = () -> 0;
 
+    /** The share of the requests that get status 429. */
+    double throttledShare;
+
     /** The expected length of the random error of a unit vector. */
     double noiseNorm;
 
@@ -110,6 +113,9 @@ final class TestServer {
             requests.add(inputs);
             if (inputs.stream().anyMatch(refusal)) {
                 return HttpResponse.ofJson(refusalStatus, new byte[0]);
+            }
+            if (throttledShare > 0 && random.nextDouble() < throttledShare) {
+                return HttpResponse.ofJson(429, new byte[0]);
             }
             int distance = rotation.getAsInt();
             List<?> items = inputs.stream()

@@ -74,10 +74,43 @@ class TruncationCheckingEmbedderTest {
     }
 
     @Test
+    void reportsAPossibleTruncationUntilTheLimitIsMeasured() {
+        server.truncation = TruncationCheckingEmbedderTest::truncateTo512Tokens;
+        embedWhileMeasurementsFail();
+        assertThat(embedder.mayHaveTruncated(ByteString.copyFromUtf8("short"))).isFalse();
+
+        server.refusal = _ -> false;
+        server.simulation.runFor(Duration.ofSeconds(20));
+        server.embedText(embedder, TABLE);
+        server.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(embedder.mayHaveTruncated(ByteString.copyFromUtf8(TABLE))).isTrue();
+        assertThat(server.findFailureKind(embedder, TABLE)).isEqualTo(INPUT_TOO_LONG);
+    }
+
+    @Test
+    void stopsReportingAPossibleTruncationIfEveryMeasurementFails() {
+        embedWhileMeasurementsFail();
+        for (int minute = 0; minute < 20; minute++) {
+            server.simulation.runFor(Duration.ofMinutes(1));
+            server.embedText(embedder, TABLE);
+        }
+
+        assertThat(embedder.mayHaveTruncated(ByteString.copyFromUtf8(TABLE))).isFalse();
+    }
+
+    @Test
     void findsNoLimitIfEveryVectorIsEqual() {
         server.truncation = _ -> "constant";
 
         assertThat(server.findFailureKind(embedder, PROSE)).isNull();
+    }
+
+    private void embedWhileMeasurementsFail() {
+        server.refusal = input -> input.contains("river");
+        server.refusalStatus = 429;
+        server.embedText(embedder, TABLE);
+        assertThat(embedder.mayHaveTruncated(ByteString.copyFromUtf8(TABLE))).isTrue();
     }
 
     private static String truncateTo512Tokens(String text) {

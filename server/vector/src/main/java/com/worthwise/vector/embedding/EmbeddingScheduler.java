@@ -259,7 +259,7 @@ public final class EmbeddingScheduler {
                         recordFailure(call, Futures.unwrapFailure(failure));
                     } else {
                         for (int index = 0; index < call.tasks.size(); index++) {
-                            call.tasks.get(index).recordVector(vectors.get(index), encoder);
+                            call.tasks.get(index).recordVector(vectors.get(index), embedder, encoder);
                         }
                         recordSuccess(call);
                     }

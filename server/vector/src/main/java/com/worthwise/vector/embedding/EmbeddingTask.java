@@ -55,8 +55,8 @@ final class EmbeddingTask {
     private final boolean refined;
     private ChunkInput input = new ChunkInput(ByteString.EMPTY);
 
-    /** Not null if the input was divided although neither a known limit nor a response named its length. */
-    private @Nullable RetryCause divisionCause;
+    /** Not null if the input may have been truncated, or was divided although neither a known limit nor a response named its length. */
+    private @Nullable RetryCause provisionalCause;
 
     EmbeddingTask(
             Client client,
@@ -118,7 +118,7 @@ final class EmbeddingTask {
     /** Makes the whole text the next input. */
     void resetInput() {
         input = new ChunkInput(getText());
-        divisionCause = null;
+        provisionalCause = null;
     }
 
     ByteString getNextInput() {
@@ -144,17 +144,20 @@ final class EmbeddingTask {
             return false;
         }
         if (!failure.namesLength()) {
-            divisionCause = classifyFailure(failure);
+            provisionalCause = classifyFailure(failure);
         }
         return true;
     }
 
     /** Records the {@code vector} of {@link #getNextInput}. */
-    void recordVector(float[] vector, AdaptiveEncoder encoder) {
+    void recordVector(float[] vector, Embedder embedder, AdaptiveEncoder encoder) {
+        if (provisionalCause == null && embedder.mayHaveTruncated(getNextInput())) {
+            provisionalCause = RetryCause.RETRY_CAUSE_FAILED;
+        }
         float[] chunkVector = input.addVector(vector);
         if (chunkVector != null) {
             byte[] code = refined ? encoder.encodeRefinedVector(chunkVector) : encoder.encodeVector(chunkVector);
-            outcome = new Embedded(UnsafeByteOperations.unsafeWrap(code), divisionCause);
+            outcome = new Embedded(UnsafeByteOperations.unsafeWrap(code), provisionalCause);
         }
     }
 }
