@@ -116,3 +116,14 @@ No second reader has checked these yet.
 | `ownerWhoseCallsAreRefused*` | Allows one single input for each edit, instead of only probes | The same |
 | The cases in which the server refuses probes | It refuses excerpts | No probe is sent |
 | `EmbedderOutageDetectorTest`, `EmbedderAlarmTest` | The first became `EmbedderOutageTest`. Both read the scheduler's gauge | The detector is deleted |
+
+## With reversible embedder verdicts and the model check
+
+A second reader (a model) compared these with release `bf7e083`. The keyword tests and `OpenAiEmbedderTest` only gained cases.
+
+| Test | Finding | Action |
+|---|---|---|
+| `EmbedderOutageDetectorTest` | Its class is deleted, and `EmbedderOutageTest` has all five cases. Two quiet periods were shorter. The report for status 500 may be 1 s later, as that for 429 could be | Both periods are 200 s again |
+| `DegradedEmbedderTest.status500ForALengthThatWasAccepted*` | It allows a provisional vector, by design, but had lost its 10 s bound on freshness | The bound is back, and both replicas are checked |
+| `DegradedEmbedderTest`, the cases with probe texts | Probes are deleted, and excerpts replace them. A failing owner may now test its server with single real chunks, so one chunk is embedded twice | None: the counts are bounded |
+| `EmbedderAlarmTest` | It reads the gauge that replaced the detector, and is as strict | None |

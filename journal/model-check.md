@@ -30,4 +30,6 @@ first and gives the noise. Bisection finds the limit, once in tokens and once in
 - The first endings were an eighth of the input, in seven words. With noise of 0.05 they found limits that did not exist. A quarter, in three words, does not.
 - `RelevanceTest` was affected too, unexpectedly: the tokenizer file of its MiniLM truncates at 128 tokens. With the check, its mean nDCG@10 in the mode `vector`
   went from 0.459 to 0.485: questions from 0.561 to 0.645 and identifiers from 0.570 to 0.662, but numbers from 0.234 to 0.150 and titles from 0.821 to 0.798.
-- If the server refuses the probes, chunks are stored unchecked, because a synthetic text must not stop embedding.
+- A synthetic text must not stop embedding, so chunks were stored unchecked after a failed probe. Two seconds of status 429 then hid a chunk's end for good.
+  Such vectors are now provisional, until eight measurements in a row have failed.
+- Behind a load balancer with a wrong model in 25% of the responses and status 429 in 20%, separate checks let 9 of 150 wrong vectors through. The probation now allows only combined requests.

@@ -31,10 +31,12 @@ final class SignedNames {
         if (word.indexOf('+') < 0 && word.indexOf('#') < 0) {
             return word;
         }
-        return TRAILING_SIGN.matcher(word.replace("\\+", "+").replace("\\#", "#")).replaceAll(name -> {
-            String base = name.group(1);
-            consumer.accept(base.toLowerCase(Locale.ROOT) + name.group(2));
-            return base.length() == 1 && Character.isLetter(base.charAt(0)) ? " " : base + " ";
-        });
+        return TRAILING_SIGN
+                .matcher(word.replace("\\+", "+").replace("\\#", "#"))
+                .replaceAll(name -> {
+                    String base = name.group(1);
+                    consumer.accept(base.toLowerCase(Locale.ROOT) + name.group(2));
+                    return base.length() == 1 && Character.isLetter(base.charAt(0)) ? " " : base + " ";
+                });
     }
 }

@@ -102,7 +102,8 @@ public final class EncodedData {
         if (size < MIN_DATA_BYTES && !endsDataUri) {
             return false;
         }
-        // Names have more hyphens and underscores than the 3% of URL-safe Base64, and no Base64 has them beside slashes.
+        // Names have more hyphens and underscores than the 3% of URL-safe Base64, and no Base64 has them beside
+        // slashes.
         int separatorCount = countCharacters(text, start, end, '-', '-') + countCharacters(text, start, end, '_', '_');
         if (separatorCount >= size * (countCharacters(text, start, end, '/', '/') > 0 ? 0.01 : 0.07)) {
             return false;

@@ -200,7 +200,8 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     }
 
     /** Discards {@code response} if there is evidence that another server has answered the check. */
-    private CompletableFuture<List<float[]>> releaseAfterSeparateCheck(List<ByteString> texts, EmbeddingResponse response) {
+    private CompletableFuture<List<float[]>> releaseAfterSeparateCheck(
+            List<ByteString> texts, EmbeddingResponse response) {
         List<float[]> vectors = releaseVectors(response.vectors());
         if (!requiresCombinedRequest() && (mode == ReferenceMode.REFUSED || verifier.isKnownName(response.model()))) {
             return CompletableFuture.completedFuture(vectors);
@@ -209,7 +210,8 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
                 ? sendCombinedRequest(texts)
                 : CompletableFuture.failedFuture(new EmbeddingException(
                         EmbeddingException.Kind.RETRYABLE,
-                        "the model check reached another server than the one with servedModel=\"" + response.model() + "\""));
+                        "the model check reached another server than the one with servedModel=\"" + response.model()
+                                + "\""));
     }
 
     private List<float[]> releaseVectors(List<float[]> vectors) {

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.message.ModelRecord;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ModelCheckingEmbedderTest {
     private static final String TEXT = "quarterly budget";
