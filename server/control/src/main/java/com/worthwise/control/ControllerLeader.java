@@ -97,6 +97,7 @@ final class ControllerLeader {
     }
 
     CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest heartbeat) {
+        timelines.requireOwnTimeline(heartbeat);
         NodeDescriptor node = heartbeat.getNode();
         if (registry.isLostNodeWithReplicas(heartbeat)) {
             // A deposed leader may not know that the address has joined again.

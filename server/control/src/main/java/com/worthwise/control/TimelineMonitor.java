@@ -4,8 +4,11 @@ import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.TimelineStatus;
 import com.worthwise.routing.NodeTimeline;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -33,6 +36,15 @@ final class TimelineMonitor {
     /** Returns true if the node at {@code address} has answered the last call from another timeline. */
     boolean isOnOtherTimeline(String address) {
         return foreignAddresses.contains(address);
+    }
+
+    /** A retry can arrive after its sender's adoption, with the partitions of the former timeline. Throws REJECTED for it. */
+    void requireOwnTimeline(HeartbeatRequest heartbeat) {
+        Timeline reported = heartbeat.getTimelineStatus().getTimeline();
+        if (Timelines.areDifferent(timeline.getTimeline(), reported)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED, "the heartbeat describes the former timeline " + Timelines.formatId(reported));
+        }
     }
 
     void recordHeartbeat(HeartbeatRequest heartbeat) {

@@ -17,6 +17,7 @@ import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.vector.embedding.PullServer;
 import com.worthwise.vector.message.PullVectorsRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history that was given up, by an operator or by a recovery before the upgrade, does not affect the one that continues. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -126,6 +128,52 @@ class AbandonedTimelineTest {
         assertPagesSearchable();
     }
 
+    @Test
+    @ExpectedToFail("Earlier releases stored no timeline, and two forced recoveries have similar terms")
+    void twoRecoveriesBeforeTheUpgradeDoNotBothServe() {
+        startCluster(3, "5s");
+        String secondName = split.followerNames.getFirst();
+        String destroyedName = split.followerNames.getLast();
+        isolateLeader();
+        cluster.destroyNode(destroyedName);
+        cluster.waitFor(Duration.ofSeconds(5));
+        split.followerNames.forEach(name -> split.recoverWithDataLoss(split.leaderName, name));
+        List.of(split.leaderName, destroyedName).forEach(name -> split.recoverWithDataLoss(secondName, name));
+
+        restartWithoutTimelines();
+
+        assertThat(List.of(split.leaderName, secondName))
+                .anyMatch(name ->
+                        !cluster.getNode(name).describeTimelineConflict().isEmpty());
+    }
+
+    @Test
+    void heartbeatFromBeforeTheAdoptionAddsNoAbandonedPartition() {
+        startCluster(3, "5s");
+        recoverAtLeader();
+        startNodes(split.followerNames);
+        List<HeartbeatRequest> heartbeats = new ArrayList<>();
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof HeartbeatRequest heartbeat
+                    && heartbeat.getNode().getName().equals(split.leaderName)) {
+                heartbeats.add(heartbeat);
+                deliver.accept(heartbeats.getFirst());
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.waitFor(Duration.ofSeconds(1));
+        assertThat(heartbeats.getFirst().getPartitionReplicasList()).isNotEmpty();
+
+        split.adoptNode(split.followerNames.getFirst(), split.leaderName, true);
+        cluster.waitFor(Duration.ofSeconds(10));
+        cluster.getSimulation().getNetwork().removeInterceptor();
+
+        cluster.listNodes("gateway").forEach(name -> split.adoptNode(split.followerNames.getFirst(), name, true));
+        cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(split.getPartition("w0").shardId()).isEqualTo("1");
+    }
+
     /** The adopted node is isolated for 1 s, and then quarantines its replicas and stores the timeline. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -221,10 +269,7 @@ class AbandonedTimelineTest {
     /** Restarts two clusters without their timeline files, as an upgrade does. Returns the log nodes that missed the recovery. */
     private List<String> forkBeforeUpgrade(int declaredCount) {
         startCluster(4, "5s");
-        for (String name : listOtherNodes()) {
-            cluster.blockLink(split.leaderName, name);
-            cluster.blockLink(name, split.leaderName);
-        }
+        isolateLeader();
         cluster.waitFor(Duration.ofSeconds(40));
         split.writePages(1);
         List<String> lostNames = listOtherNodes().stream()
@@ -234,6 +279,18 @@ class AbandonedTimelineTest {
                 .sorted(Comparator.comparing(name -> !split.followerNames.contains(name)))
                 .limit(declaredCount)
                 .forEach(name -> split.recoverWithDataLoss(split.leaderName, name));
+        restartWithoutTimelines();
+        return lostNames;
+    }
+
+    private void isolateLeader() {
+        for (String name : listOtherNodes()) {
+            cluster.blockLink(split.leaderName, name);
+            cluster.blockLink(name, split.leaderName);
+        }
+    }
+
+    private void restartWithoutTimelines() {
         List<String> names = Stream.concat(Stream.of(split.leaderName), listOtherNodes().stream())
                 .toList();
         names.forEach(cluster::killNode);
@@ -247,7 +304,6 @@ class AbandonedTimelineTest {
         split.writePages(1);
         cluster.healPartitions();
         cluster.waitFor(Duration.ofSeconds(3));
-        return lostNames;
     }
 
     private void startCluster(int logNodeCount, String repairDelay) {
