@@ -123,10 +123,31 @@ final class ClusterRestore {
                 throw Tasks.createRejection(
                         "this cluster holds another restore point or backup. Restore into a new cluster");
             }
+            if (point.getPartitionsList().stream().allMatch(chain -> chain.getVersion() == 0)) {
+                throw Tasks.createRejection("the restore point of " + Instant.ofEpochMilli(point.getTimeMillis())
+                        + " at " + bucket.url() + " has no writes. Check the URL, its mount and the time");
+            }
+            if (takesOverOutdatedPoint()) {
+                throw Tasks.createRejection(
+                        "the backup has later writes than this cluster's restore point. Restore into a new"
+                                + " cluster, or discard them with --at " + Instant.ofEpochMilli(point.getTimeMillis()));
+            }
             if (!request.getSkipVectors()) {
                 cluster.context().requireSameModel(point);
             }
         });
+    }
+
+    /** Returns true if a take-over without a time would discard writes, as it would in the cluster of an earlier drill. */
+    private boolean takesOverOutdatedPoint() {
+        return request.getTakeOver()
+                && !request.hasTimeMillis()
+                && !newest.getTimeline()
+                        .equals(cluster.context().getNode().timeline().getTimeline())
+                && point.getPartitionsList().stream()
+                        .anyMatch(
+                                restored -> Chains.selectRange(newest.getPartitionsList(), restored.getRange()).stream()
+                                        .anyMatch(later -> later.getVersion() != restored.getVersion()));
     }
 
     private CompletableFuture<Boolean> loadCluster(List<RestoreStepResponse> partitions) {
