@@ -94,6 +94,17 @@ The first two remedies were applied. The new simulation, `OverloadSimulationTest
 | `bin/test-mutations` | A run of 100 seeds ends at its first failure | Equivalent, since one failure detects a mutation | None |
 | `bin/test` | 6 GiB of heap for a test JVM on large machines, instead of 3 | No assertion depends on it. Nobody has ruled out a leak in the simulations | None |
 
+## With timelines, the quarantine and witnessed fences
+
+A second reader (a model) compared the tests with those of `bf7e083`.
+
+| Tests | Verdict |
+|---|---|
+| `DiscardedFeedTest` | Less strict: it passed without the feed's check for lost versions. A second case now recovers as an earlier release did, and fails without that check |
+| `CompetingRecoveriesTest`, `AbandonedStoresTest` | The deleted cases tested halts and `abandoned_recovery`, which are gone. No remaining case searched without `min_version` during the rebuild, so both classes do that again. Nothing tested a second cluster from before the upgrade, which kept serving; `AbandonedTimelineTest` does now |
+| `LostNodeRecoveryTest`, `IncompleteRecoveryTest`, `LostPartitionTest`, `RecoveryAfterMissedSplitTest`, `LogSplitFaultTest`, `UnrecordedControllerDatabaseTest` | As strict: they expect a refusal, a replacement or a quarantine instead of a halt, an abandoned range or a deletion |
+| `RaftCluster`; the mutations `skip-one-voter` and `fence-epoch` | Equivalent |
+
 ## With the prediction of conditions
 
 `SalvagedWritesTest.deleteWithAnUnknownOutcomeOnlyRemovesTheReaders` got its unknown outcome from [a bug](bugs/refused-write-removes-readers.md), and so contradicted
