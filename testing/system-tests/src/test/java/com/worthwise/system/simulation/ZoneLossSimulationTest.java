@@ -110,8 +110,13 @@ class ZoneLossSimulationTest {
         cutPower();
         remainingNames.forEach(cluster::startNode);
         assertStalled();
+        // The operator also tries the gateways of the lost zone, which refuse the connection.
         assertThat(cluster.getOperator()
-                        .sendRequest("GET", "/v1/admin/cluster", null)
+                        .waitForValue(
+                                "a response of a running gateway",
+                                RESUME_TIMEOUT,
+                                () -> Optional.of(cluster.getOperator().sendRequest("GET", "/v1/admin/cluster", null))
+                                        .filter(reply -> reply.status() >= 0))
                         .parseTree()
                         .path("detail")
                         .asText())
