@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -176,13 +178,16 @@ class DamagedRowReplaySimulationTest {
         workspace.verifyStores();
     }
 
-    @Test
-    void recoveryRepeatedAfterACrashAtAnyDiskOperationAppliesEachCommandOnce() {
-        int operationCount = 1;
+    /** Each case takes every sixth disk operation, so that they run concurrently. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @Execution(ExecutionMode.CONCURRENT)
+    void recoveryRepeatedAfterACrashAtAnyDiskOperationAppliesEachCommandOnce(int firstOperationCount) {
+        int operationCount = firstOperationCount;
         while (new DamagedRowReplaySimulationTest().recoverWithCrash(operationCount)) {
-            operationCount++;
+            operationCount += 6;
         }
-        assertThat(operationCount).isGreaterThan(1);
+        assertThat(operationCount).isGreaterThan(firstOperationCount);
     }
 
     /** Returns false if the recovery finished before any log node reached its {@code operationCount}-th disk operation. */
