@@ -13,7 +13,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import com.worthwise.protocol.message.WriteOperation;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Applies random entries in the formats of earlier releases, with a forced recovery past a lost entry in the middle. */
@@ -46,12 +49,34 @@ final class LegacyWritesTest {
         assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Earlier releases stored only the latest deleted_version",
+            withExceptions = AssertionError.class)
+    void lateReopeningOfTheFirstOfTwoRestoredDeletionsIsRefused() {
+        TestReplica replica = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
+        for (long version : new long[] {30, 1L << 40}) {
+            WriteOperation.Builder deletion = Operations.createWorkspaceDeletion(0).toBuilder();
+            deletion.getDeleteWorkspaceBuilder().setExportedVersion(version).setTimeMillis(1);
+            replica.writeLegacyEntry(List.of(deletion.build(), Operations.createReopening(0, version)), 3);
+        }
+        for (long version = replica.getAppliedVersion(); version < 29; version++) {
+            replica.write(Operations.createPut(Operations.createKey(0, "page"), "text"));
+        }
+        WriteOperation.Builder deletion = Operations.createWorkspaceDeletion(0).toBuilder();
+        deletion.getDeleteWorkspaceBuilder().setReservesVersion(true);
+        replica.write(deletion.build());
+
+        assertThat(replica.write(Operations.createReopening(0, 30)).getOutcome()).isNotEqualTo(Outcome.APPLIED);
+    }
+
     /** Returns {@code result} without the fields that were added after bf7e083. */
     static WriteResult selectReleasedFields(WriteResult result) {
         return result.toBuilder()
                 .clearStoredSourceVersion()
                 .clearStoredVersion()
                 .clearReplaced()
+                .clearRestricted()
                 .clearRestrictedCount()
                 .build();
     }

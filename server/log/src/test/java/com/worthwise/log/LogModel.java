@@ -175,6 +175,7 @@ final class LogModel {
                 && (document.live == null || document.live.getVersion() != operation.getIfVersion())) {
             return createResult(Outcome.VERSION_MISMATCH, getLiveVersion(operation.getKey())).toBuilder()
                     .setCommittedVersion(workspace.latestVersion)
+                    .setRestricted(!listReaders(document).contains("*"))
                     .setRetainsReaders(
                             document.live == null && !listReaders(document).equals(List.of("*")))
                     .build();

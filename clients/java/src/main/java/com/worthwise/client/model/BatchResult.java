@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveVersion with {@code version_mismatch}: the version of the document, or 0 if it is absent
  * @param committedVersion with {@code version_mismatch}: the latest version of the workspace
  * @param retainsReaders with {@code version_mismatch}: the document is deleted, and has other readers than the default
+ * @param restricted with {@code version_mismatch}: the document or its tombstone lacks the reader {@code *}
  * @param restrictedCount with {@code version_mismatch}, if it is known: the workspace's documents and tombstones without the reader {@code *}
  * @param storedVersion with status 409: the version of the document or its tombstone
  * @param storedSourceVersion with status 409: the document's highest source version, if it has one
@@ -29,6 +30,7 @@ public record BatchResult(
         @Nullable Long liveVersion,
         @Nullable Long committedVersion,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retainsReaders,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restricted,
         @Nullable Long restrictedCount,
         @Nullable Long storedVersion,
         @Nullable Long storedSourceVersion,
@@ -52,6 +54,7 @@ public record BatchResult(
                 null,
                 null,
                 false,
+                false,
                 null,
                 null,
                 null,
@@ -69,6 +72,7 @@ public record BatchResult(
                 false,
                 null,
                 null,
+                false,
                 false,
                 null,
                 null,

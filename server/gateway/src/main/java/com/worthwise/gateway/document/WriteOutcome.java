@@ -90,6 +90,9 @@ sealed interface WriteOutcome {
                     if (result.getRetainsReaders()) {
                         json.writeBooleanField("retains_readers", true);
                     }
+                    if (result.getRestricted()) {
+                        json.writeBooleanField("restricted", true);
+                    }
                     if (result.hasRestrictedCount()) {
                         json.writeNumberField("restricted_count", result.getRestrictedCount());
                     }

@@ -149,6 +149,7 @@ public final class DocumentWrites {
             case VERSION_MISMATCH -> {
                 described
                         .setCommittedVersion(workspace.getLatestVersion())
+                        .setRestricted(ReaderRestrictions.isRestricted(previous))
                         .setRetainsReaders(!previous.hasHeader()
                                 && previous.hasReaders()
                                 && !previous.getReaders().equals(DEFAULT_READERS));

@@ -59,8 +59,12 @@ final class ReaderRestrictions {
                 .build();
     }
 
+    static boolean isRestricted(DocumentRow row) {
+        return row.hasReaders() && !row.getLost() && !isPublic(row.getReaders());
+    }
+
     private static int countRestricted(DocumentRow row) {
-        return row.hasReaders() && !row.getLost() && !isPublic(row.getReaders()) ? 1 : 0;
+        return isRestricted(row) ? 1 : 0;
     }
 
     private static boolean isPublic(StringList readers) {

@@ -68,6 +68,9 @@ class DamagedRowReplaySimulationTest {
 
         assertAllReplicasFoundTheDamage();
         assertOriginalOutcomes();
+        workspace
+                .patchDocument("page", Map.of("title", "old title", "source_version", 4))
+                .requireProblem(500, "document_damaged", "source");
         assertPageField("title", FLUSHED_TITLE);
     }
 

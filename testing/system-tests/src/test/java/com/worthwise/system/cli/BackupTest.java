@@ -168,6 +168,32 @@ final class BackupTest {
     }
 
     @Test
+    void exportFillsAReopenedWorkspaceOnlyIfItOverwrites() throws IOException {
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("text"));
+        client.writeDocument(createPut("b", "text", 1));
+        String file = exportWorkspace();
+        client.reopenWorkspace(workspaceId, client.deleteWorkspace(workspaceId).version());
+
+        assertCounts(importFile(workspaceId, file), 0, 0, 2);
+        assertThat(client.listIntactRecords(workspaceId, 10, null).records()).isEmpty();
+        assertCounts(importFile(workspaceId, file, "--overwrite"), 2, 0, 0);
+        assertCounts(importFile(workspaceId, file), 0, 2, 0);
+    }
+
+    @Test
+    void lineAfterTheUnappliedReadersOfAnExportIsNotPublished() throws IOException {
+        client.putDocument(workspaceId, "a", DocumentWrite.ofText("old").withReaders(List.of("hr")));
+        Path file = Path.of(exportWorkspace());
+        Files.writeString(file, Files.readString(file) + "{\"document_id\": \"a\", \"text\": \"secret\"}");
+        client.patchDocument(workspaceId, "a", DocumentWrite.EMPTY.withReaders(List.of("*")));
+
+        CommandResult result = importFile(workspaceId, file.toString());
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("old");
+        assertThat(result.errors()).contains("the stored page can be public");
+    }
+
+    @Test
     void laterOfTwoConcatenatedExportsWins() throws IOException {
         StringBuilder lines = new StringBuilder();
         for (String text : List.of("old", "new")) {

@@ -218,6 +218,29 @@ final class ImportFilesTest {
         assertThat(listDocumentIds()).hasSize(1 - expectedExitCode);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "--concurrency=1, 1, old, *",
+        "--overwrite, 1, old, *",
+        "--reader=hr, 1, old, *",
+        "--reader=*, 0, secret, *",
+        "--reader=hr --overwrite, 0, secret, hr"
+    })
+    void fileReplacesAPublicPageBesideARestrictedOneOnlyWithReaders(
+            String options, int expectedExitCode, String expectedText, String expectedReader) throws IOException {
+        Path file = Files.writeString(directory.resolve("notes.md"), "old");
+        importPath(file).requireOutput();
+        client.putDocument(workspaceId, "pay.md", DocumentWrite.ofText("secret").withReaders(List.of("hr")));
+        assertThat(importPath(file).requireOutput()).contains("1 unchanged");
+
+        CommandResult result = importPath(Files.writeString(file, "secret"), options.split(" ", -1));
+
+        assertThat(client.getDocument(workspaceId, "notes.md").orElseThrow())
+                .extracting(Document::text, Document::readers)
+                .containsExactly(expectedText, List.of(expectedReader));
+        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    }
+
     @Test
     void waitNamesTheImportedPagesWithRejectedChunks() throws IOException {
         client.putDocument(workspaceId, "other", DocumentWrite.ofText("text"));

@@ -38,6 +38,10 @@ final class ImportedWorkspaces {
     private final Set<String> createdIds = ConcurrentHashMap.newKeySet();
     /** The version of the deletion at which this import reopened each workspace. */
     private final Map<String, Long> reopenedVersions = new HashMap<>();
+    /** The {@code deleted_version} of each workspace's {@code reopened} line. */
+    private final Map<String, Long> exportedDeletedVersions = new ConcurrentHashMap<>();
+    /** Workspaces that a line of the input has reopened, or whose latest deletion precedes that of the input. */
+    private final Set<String> reopenedByInputIds = ConcurrentHashMap.newKeySet();
 
     ImportedWorkspaces(WorthwiseClient client, ImportReport report, boolean overwrite, Duration retryTimeout) {
         this.client = client;
@@ -116,6 +120,13 @@ final class ImportedWorkspaces {
         return true;
     }
 
+    /** Returns true if the input shows that its records are newer than the stored deletion at {@code deletedVersion}, or that is 0. */
+    boolean isInputAfterDeletion(String workspaceId, long deletedVersion) {
+        return deletedVersion == 0
+                || reopenedByInputIds.contains(workspaceId)
+                || exportedDeletedVersions.getOrDefault(workspaceId, 0L) == deletedVersion;
+    }
+
     /** Returns false if the deletion has removed documents of this import, which it therefore must not undo. */
     synchronized boolean tryReopen(String workspaceId, long deletedVersion) throws InterruptedException {
         if (overwrite && !reopenedVersions.containsKey(workspaceId) && !report.hasImportedDocument(workspaceId)) {
@@ -150,6 +161,7 @@ final class ImportedWorkspaces {
             recordDeletion(record, deletedVersion, keepsStoredDeletion || deletedVersion == storedDeletedVersion);
         } else if (deletedVersion != 0) {
             recordSuccess(record, reopenWorkspace(workspaceId, deletedVersion), false);
+            reopenedByInputIds.add(workspaceId);
         } else {
             recordSuccess(
                     record,
@@ -194,8 +206,10 @@ final class ImportedWorkspaces {
 
     private void applyMissedReopening(ImportRecord.OfWorkspace record) throws InterruptedException {
         if (tryRestoreReopening(record, false)) {
+            exportedDeletedVersions.put(record.workspaceId(), record.deletion().version());
             return;
         }
+        reopenedByInputIds.add(record.workspaceId());
         String cause = "workspace \"" + record.workspaceId() + "\" was deleted and reopened before the export";
         if (report.hasImportedDocument(record.workspaceId())) {
             report.recordRefusal(

@@ -24,6 +24,14 @@ final class PageProbe {
             false,
             null);
 
+    private static final Problem PUBLIC_PAGE = new Problem(
+            400,
+            "readers_required",
+            "the file differs from the stored page, which is public, and could be a restricted page under another path;"
+                    + " give --reader '*' to publish it, or other readers with --overwrite",
+            false,
+            null);
+
     private final WorthwiseClient client;
     private final ImportedWorkspaces workspaces;
     private final ImportReport report;
@@ -68,9 +76,10 @@ final class PageProbe {
             PendingRecord entry, List<WriteOperation> probes, Map<WriteOperation, BatchResult> resultsByProbe)
             throws InterruptedException {
         Long restrictedCount = null;
+        Map<String, Boolean> restrictedById = new HashMap<>();
         entry.ifUnchangedSince = ImportedWorkspaces.UNREACHABLE_VERSION;
         List<String> liveIds = new ArrayList<>();
-        List<String> restrictedIds = new ArrayList<>();
+        List<String> tombstoneIds = new ArrayList<>();
         for (WriteOperation probe : probes) {
             BatchResult result = Objects.requireNonNull(resultsByProbe.get(probe));
             Long committedVersion = result.committedVersion();
@@ -82,10 +91,11 @@ final class PageProbe {
             workspaces.recordVersion(probe.workspaceId(), committedVersion);
             entry.ifUnchangedSince = Math.min(entry.ifUnchangedSince, committedVersion);
             restrictedCount = result.restrictedCount();
+            restrictedById.put(probe.documentId(), result.restricted());
             if (Objects.requireNonNullElse(result.liveVersion(), 0L) != 0) {
                 liveIds.add(probe.documentId());
             } else if (result.retainsReaders()) {
-                restrictedIds.add(probe.documentId());
+                tombstoneIds.add(probe.documentId());
             }
         }
         entry.probed = true;
@@ -93,17 +103,28 @@ final class PageProbe {
             return;
         }
         entry.document = entry.record.document().withWorkspaceId(entry.record.workspaceId());
-        boolean hasStoredReaders = !liveIds.isEmpty() || !restrictedIds.isEmpty();
+        boolean hasStoredReaders = !liveIds.isEmpty() || !tombstoneIds.isEmpty();
         if (!liveIds.isEmpty()) {
             entry.document = entry.document.withDocumentId(liveIds.removeFirst());
             liveIds.forEach(id -> report.recordFailure(
                     entry.record.location(),
                     "a second document has this name in another Unicode normal form, and is not updated; delete \"" + id
                             + "\""));
-        } else if (!restrictedIds.isEmpty()) {
-            entry.document = entry.document.withDocumentId(restrictedIds.getFirst());
+        } else if (!tombstoneIds.isEmpty()) {
+            entry.document = entry.document.withDocumentId(tombstoneIds.getFirst());
         }
         assignReaders(entry, hasStoredReaders, restrictedCount);
+        boolean isPublic = hasStoredReaders && !restrictedById.getOrDefault(entry.document.documentId(), false);
+        entry.changeRefusal = isPublic && !mayReplacePublicPage(entry, restrictedCount) ? PUBLIC_PAGE : null;
+    }
+
+    private boolean mayReplacePublicPage(PendingRecord entry, @Nullable Long restrictedCount) throws InterruptedException {
+        List<String> readers = options.readers();
+        return readers == null ? !mayHaveRestrictedPage(entry, restrictedCount) : options.overwrite() || readers.contains("*");
+    }
+
+    private boolean mayHaveRestrictedPage(PendingRecord entry, @Nullable Long restrictedCount) throws InterruptedException {
+        return restrictedCount == null ? workspaces.mayHaveRestrictedPage(entry.record.workspaceId()) : restrictedCount != 0;
     }
 
     /** Gives the file of {@code entry} its readers, or refuses it. {@code restrictedCount} is null if the cluster does not know it. */
@@ -111,10 +132,7 @@ final class PageProbe {
             throws InterruptedException {
         List<String> readers = options.readers();
         if (readers == null) {
-            if (!hasStoredReaders
-                    && (restrictedCount == null
-                            ? workspaces.mayHaveRestrictedPage(entry.record.workspaceId())
-                            : restrictedCount != 0)) {
+            if (!hasStoredReaders && mayHaveRestrictedPage(entry, restrictedCount)) {
                 entry.probed = false;
                 entry.result = BatchResult.ofProblem(READERS_REQUIRED);
             }

@@ -28,6 +28,10 @@ final class PendingRecord {
     @Nullable
     Problem restoreConflict;
 
+    /** If it is set, the restore only succeeds on an equal document, and otherwise has this result. */
+    @Nullable
+    Problem changeRefusal;
+
     PendingRecord(ImportRecord.OfDocument record) {
         this.record = record;
         document = record.document().withWorkspaceId(record.workspaceId());

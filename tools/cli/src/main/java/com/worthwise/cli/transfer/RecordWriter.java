@@ -32,6 +32,14 @@ final class RecordWriter {
     /** Refusals of a record's content, after which its readers can still be written. */
     private static final Set<Integer> CONTENT_REFUSALS = Set.of(400, 409, 413, 429);
 
+    private static final Problem LATER_DELETION = new Problem(
+            412,
+            "version_mismatch",
+            "the workspace has been deleted and reopened, and the export can be older than that deletion;"
+                    + " --overwrite restores the document",
+            false,
+            null);
+
     private final WorthwiseClient client;
     private final ImportReport report;
     private final ImportOptions options;
@@ -192,6 +200,10 @@ final class RecordWriter {
                     entry.restoreConflict = result.toProblem();
                     entry.result = null;
                     resends.add(entry);
+                } else if (result.status() == 409 && hasRestrictedReaders(entry.document)) {
+                    // The stored readers can be a later change, which only --overwrite may undo.
+                    unappliedReaders.addFailedRecord(entry.record);
+                    reportRefusal(entry.record, result.toProblem(), entry.mayHaveApplied, "; its readers were not applied, so the stored page can be public");
                 } else {
                     recordProblem(entry.record, result.toProblem(), entry.mayHaveApplied);
                 }
@@ -261,10 +273,13 @@ final class RecordWriter {
                 entry.ifUnchangedSince = workspaces.getVersion(entry.record.workspaceId());
             }
             entry.ifDeletedVersion = expectedDeletions.getVersion(entry.record.workspaceId());
+            if (origin == Origin.EXPORT && !options.overwrite()) {
+                entry.changeRefusal = workspaces.isInputAfterDeletion(entry.record.workspaceId(), entry.ifDeletedVersion) ? null : LATER_DELETION;
+            }
             operations.add(new RestoreOperation(
                     entry.document,
                     options.overwrite(),
-                    entry.ifUnchangedSince,
+                    entry.changeRefusal == null ? entry.ifUnchangedSince : 0L,
                     entry.ifDeletedVersion,
                     !options.overwrite() && origin == Origin.EXPORT && !entry.replacesEarlierLine,
                     !options.overwrite() && origin == Origin.FILE));
@@ -273,8 +288,12 @@ final class RecordWriter {
         for (int index = 0; index < entries.size(); index++) {
             PendingRecord entry = entries.get(index);
             BatchResult result = results.get(index);
-            entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
             workspaces.recordResult(entry, result);
+            if (entry.changeRefusal == null) {
+                entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
+            } else if (result.committedVersion() != null) {
+                entry.result = BatchResult.ofProblem(entry.changeRefusal);
+            }
         }
     }
 
