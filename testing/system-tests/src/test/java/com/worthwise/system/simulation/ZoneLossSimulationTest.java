@@ -26,6 +26,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts under checked traffic while one of three zones is down. Times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -207,6 +208,42 @@ class ZoneLossSimulationTest {
         waitUntilReady(List.of(ownerName, lostNames.getFirst()));
         restoreZone();
         checkPromises();
+    }
+
+    @Test
+    @ExpectedToFail("Only the lost witness can discard the controller's fence of the returned node")
+    void returnedNodeReplacesOneThatWasLostDuringItsPause() {
+        startCluster(1, 3, Map.of());
+        lostNames.forEach(cluster::pauseNode);
+        cluster.waitFor(FENCE_DELAY);
+        cluster.killNode(remainingNames.getLast());
+        lostNames.forEach(cluster::resumeNode);
+
+        waitUntilServed(List.of(remainingNames.getFirst(), lostNames.getFirst()));
+    }
+
+    @Test
+    @ExpectedToFail("A witness keeps a fence only in memory, so each voter has lost the fence of the other")
+    void twoVotersRestartTogetherBesideALostZone() {
+        startCluster(1, 3, Map.of());
+        lostNames.forEach(cluster::killNode);
+        cluster.waitFor(FENCE_DELAY);
+        cluster.stopNodes(remainingNames);
+        remainingNames.forEach(cluster::startNode);
+
+        waitUntilServed(remainingNames);
+    }
+
+    @Test
+    @ExpectedToFail("Without a fence, the restarted voter cannot exclude a forgotten quorum with the lost zone")
+    void voterRestartsBeforeTheLostZoneIsFenced() {
+        startCluster(1, 3, Map.of());
+        lostNames.forEach(cluster::pauseNode);
+        cluster.waitFor(Duration.ofSeconds(4));
+        cluster.killNode(remainingNames.getLast());
+        cluster.startNode(remainingNames.getLast());
+
+        waitUntilServed(remainingNames);
     }
 
     /** Selects a zone with the most controller voters as the lost one. */
