@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.ArrayDeque;
@@ -15,9 +16,8 @@ import java.util.SplittableRandom;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import com.worthwise.protocol.message.WriteOperation;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies random entries in the formats of earlier releases, with a forced recovery past a lost entry in the middle. */
 final class LegacyWritesTest {
@@ -67,7 +67,8 @@ final class LegacyWritesTest {
         deletion.getDeleteWorkspaceBuilder().setReservesVersion(true);
         replica.write(deletion.build());
 
-        assertThat(replica.write(Operations.createReopening(0, 30)).getOutcome()).isNotEqualTo(Outcome.APPLIED);
+        assertThat(replica.write(Operations.createReopening(0, 30)).getOutcome())
+                .isNotEqualTo(Outcome.APPLIED);
     }
 
     /** Returns {@code result} without the fields that were added after bf7e083. */

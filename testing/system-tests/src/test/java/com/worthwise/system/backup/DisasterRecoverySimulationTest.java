@@ -48,7 +48,9 @@ class DisasterRecoverySimulationTest {
         BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
         target.restoreBackup(RestoreRequest.ofCluster(URL, null, true));
 
-        assertThat(source.operator.sendRequest("PUT", DOCUMENT_PATH, Map.of("text", "late")).status())
+        assertThat(source.operator
+                        .sendRequest("PUT", DOCUMENT_PATH, Map.of("text", "late"))
+                        .status())
                 .isEqualTo(503);
     }
 
@@ -86,7 +88,9 @@ class DisasterRecoverySimulationTest {
         PartitionReplacement replacement = source.cluster.callNode(
                 partition.leader(),
                 LogMethods.FORCE_RECOVERY,
-                ForceRecoveryRequest.newBuilder().setPartitionId(Long.parseLong(partition.shardId())).build());
+                ForceRecoveryRequest.newBuilder()
+                        .setPartitionId(Long.parseLong(partition.shardId()))
+                        .build());
         assertThat(replacement.getEmpty()).isTrue();
         source.cluster.waitFor(Duration.ofSeconds(30));
     }

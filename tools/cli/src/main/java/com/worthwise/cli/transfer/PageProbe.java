@@ -118,13 +118,19 @@ final class PageProbe {
         entry.changeRefusal = isPublic && !mayReplacePublicPage(entry, restrictedCount) ? PUBLIC_PAGE : null;
     }
 
-    private boolean mayReplacePublicPage(PendingRecord entry, @Nullable Long restrictedCount) throws InterruptedException {
+    private boolean mayReplacePublicPage(PendingRecord entry, @Nullable Long restrictedCount)
+            throws InterruptedException {
         List<String> readers = options.readers();
-        return readers == null ? !mayHaveRestrictedPage(entry, restrictedCount) : options.overwrite() || readers.contains("*");
+        return readers == null
+                ? !mayHaveRestrictedPage(entry, restrictedCount)
+                : options.overwrite() || readers.contains("*");
     }
 
-    private boolean mayHaveRestrictedPage(PendingRecord entry, @Nullable Long restrictedCount) throws InterruptedException {
-        return restrictedCount == null ? workspaces.mayHaveRestrictedPage(entry.record.workspaceId()) : restrictedCount != 0;
+    private boolean mayHaveRestrictedPage(PendingRecord entry, @Nullable Long restrictedCount)
+            throws InterruptedException {
+        return restrictedCount == null
+                ? workspaces.mayHaveRestrictedPage(entry.record.workspaceId())
+                : restrictedCount != 0;
     }
 
     /** Gives the file of {@code entry} its readers, or refuses it. {@code restrictedCount} is null if the cluster does not know it. */

@@ -203,7 +203,11 @@ final class RecordWriter {
                 } else if (result.status() == 409 && hasRestrictedReaders(entry.document)) {
                     // The stored readers can be a later change, which only --overwrite may undo.
                     unappliedReaders.addFailedRecord(entry.record);
-                    reportRefusal(entry.record, result.toProblem(), entry.mayHaveApplied, "; its readers were not applied, so the stored page can be public");
+                    reportRefusal(
+                            entry.record,
+                            result.toProblem(),
+                            entry.mayHaveApplied,
+                            "; its readers were not applied, so the stored page can be public");
                 } else {
                     recordProblem(entry.record, result.toProblem(), entry.mayHaveApplied);
                 }
@@ -274,7 +278,10 @@ final class RecordWriter {
             }
             entry.ifDeletedVersion = expectedDeletions.getVersion(entry.record.workspaceId());
             if (origin == Origin.EXPORT && !options.overwrite()) {
-                entry.changeRefusal = workspaces.isInputAfterDeletion(entry.record.workspaceId(), entry.ifDeletedVersion) ? null : LATER_DELETION;
+                entry.changeRefusal =
+                        workspaces.isInputAfterDeletion(entry.record.workspaceId(), entry.ifDeletedVersion)
+                                ? null
+                                : LATER_DELETION;
             }
             operations.add(new RestoreOperation(
                     entry.document,
