@@ -48,3 +48,10 @@ been shown are in the [README](../README.md#known-issues).
 ## What no independent tester has covered since the fixes
 
 - Real power loss, and faults in workspaces of millions of chunks.
+
+## Seen once or by reading, without a test
+
+- Keyword search misses the names in `C#+Java` and `C++and`, and lists of Base58 IDs of 88 characters.
+- `recover --lost-node` took 55 s beside paused nodes, and under 10 s beside killed ones.
+- `backup status` says `failing` for about 10 s after a first start.
+- By reading, upgraded clusters share one timeline, so one that is pointed at another's backup after a take-over would stop.
