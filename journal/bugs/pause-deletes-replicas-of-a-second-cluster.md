@@ -11,7 +11,7 @@ An undeclared node joins a recovered cluster in the same way, and the replica ca
 
 **Test.** `CompetingRecoveriesTest.secondClusterKeepsItsWritesAfterItsLogNodesPause` is expected to fail. Both replicas are deleted, and a read returns the replaced page. It passes without the pauses.
 
-**Still open, after one attempt.** A running replica that had a leader within 30 s ignored a membership more than 5,000 terms ahead of its own.
+**A failed attempt, before timelines and the quarantine fixed it.** A running replica that had a leader within 30 s ignored a membership more than 5,000 terms ahead of its own.
 
 | Check | Result |
 |---|---|

@@ -213,13 +213,26 @@ class ZoneLossSimulationTest {
     @Test
     @ExpectedToFail("Only the lost witness can discard the controller's fence of the returned node")
     void returnedNodeReplacesOneThatWasLostDuringItsPause() {
-        startCluster(1, 3, Map.of());
-        lostNames.forEach(cluster::pauseNode);
-        cluster.waitFor(FENCE_DELAY);
-        cluster.killNode(remainingNames.getLast());
-        lostNames.forEach(cluster::resumeNode);
+        SimulatedCluster threeNodes = new SimulatedCluster(1, "all=3", Map.of("log.initial_partition_count", "3"));
+        List<String> names = threeNodes.listNodes("log");
+        putDocuments(threeNodes);
+        threeNodes.waitFor(Duration.ofSeconds(5));
+        threeNodes.pauseNode(names.get(0));
+        threeNodes.waitFor(FENCE_DELAY);
+        threeNodes.killNode(names.get(1));
+        threeNodes.resumeNode(names.get(0));
+        threeNodes.waitFor(Duration.ofSeconds(30));
 
-        waitUntilServed(List.of(remainingNames.getFirst(), lostNames.getFirst()));
+        assertThat(putDocuments(threeNodes)).contains(200);
+    }
+
+    /** Returns the statuses of nine puts, which go to the gateways in turn. */
+    private static List<Integer> putDocuments(SimulatedCluster target) {
+        return IntStream.range(0, 9)
+                .mapToObj(index -> target.getOperator()
+                        .sendRequest("PUT", "/v1/workspaces/w" + index + "/documents/page", Map.of("text", "text"))
+                        .status())
+                .toList();
     }
 
     @Test

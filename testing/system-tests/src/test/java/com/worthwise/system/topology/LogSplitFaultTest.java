@@ -12,6 +12,7 @@ import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -190,7 +191,11 @@ class LogSplitFaultTest {
             }
         });
         cluster.waitFor(Duration.ofSeconds(1));
-        simulation.getDisk(leaderAddress).corruptRow("raft/state/1", simulation.getRandom());
+        simulation
+                .getDisk(leaderAddress)
+                .corruptRows(
+                        "raft/state/1",
+                        (key, _) -> new String(key, StandardCharsets.ISO_8859_1).equals("format_version"));
         split.operator.waitForValue(
                 "the damage",
                 SplitCluster.TIMEOUT,
