@@ -149,3 +149,14 @@ A second reader (a model) compared these with release `bf7e083`. The keyword tes
 | `BackupFaultsSimulationTest` | Resends the restore request, as the command does. A restore does not resume by itself under a new controller leader |
 | `DowntimeLagSimulationTest.everyNodeRestarts*` | Requires `lag_is_lower_bound` instead of the unknowable age |
 | The store's `LowDiskTest` and `TransitionTest` | The erasure that names the disk has no serving peer. The timeline files do not count as a replica's |
+
+## With entries that carry outcomes, and imports that keep later changes
+
+A second reader (a model) compared these with `bf7e083`.
+
+| Test | Finding |
+|---|---|
+| `DamagedRowReplaySimulationTest` | Weaker: its recoveries moved to a damaged entry, so none ran `recoverFromConflict`, which entries of earlier releases still need, and none read a damaged row. Both are cases again. A stale patch must also stay refused after the repair |
+| `RecordedConditionsTest`, `ReplayCheckTest`, `SalvagedWritesTest` | The removed cases tested hints and predicted conditions, which are deleted. `WritePipelineTest`, `AlteredRowReplayTest` and `OutcomeSalvageTest` compare whole results or rows. A hint no longer repairs a row for an entry of an earlier release; the replica waits |
+| `ApplyCostTest`, `SourceOrderTest`, `WriteQueueTest` and the log's other tests | As strict. The bound on a new entry's size moved to `WritePipelineTest` |
+| `BackupTest`, `ListingApiTest`, `ImportFailureTest`, `InvalidRequestTest` | As strict: exact values under the new rules for source versions, refused readers and null attributes |

@@ -21,7 +21,10 @@ The first `keep_changes` also refused absent documents, which its test showed.
 
 **Compatibility.** Each changed rule depends on a new field of the logged operation, so entries of earlier releases replay as before.
 
-**Limits.** A workspace's deletion leaves no tombstones, so an export fills one that a client has reopened.
-A file that is renamed to the path of a stored page takes that page's readers. The readers of a line above 32 MiB restrict only if they are within that limit.
+**Later fixes.** A restricted file that was renamed to the path of a public page became public, and an export filled a workspace that a client had deleted and reopened.
+Both restores now have `if_unchanged_since` 0, so an equal document passes and any change is refused. Refusing them outright would fail every repeated import.
+An export's line without a source version does not restrict a public page, because the publication can be the later change, and its readers would be lost. The report says so, and later lines without readers are refused.
+
+**Limits.** A file that is renamed to the path of another restricted page takes that page's readers. The readers of a line above 32 MiB restrict only if they are within that limit.
 
 **Tests.** `RestoreApiTest`, `BackupTest`, `ImportFilesTest`, `ImportFailureTest`.

@@ -19,4 +19,5 @@ A repeat of the first reopening, with `If-Match: "39"`, then got 200. The worksp
 
 **Second fix.** The row stores the ranges of `deleted_version`s that the partition has not reached, and a deletion skips them. Each number in a range took a real deletion, so a backup
 cannot force a long skip. This also covers the first of two restored deletions. Beyond 64 ranges, a restored deletion gets the next consecutive number instead of its own.
-Rows of earlier releases have no ranges, and keep the first fix.
+Rows of earlier releases have no ranges, and keep the first fix. Such a row has lost its earlier numbers, so only refusing the `version` of `DELETE W`, or an unbounded skip, would close the rest.
+`LegacyWritesTest.lateReopening*` shows it, and is expected to fail.
