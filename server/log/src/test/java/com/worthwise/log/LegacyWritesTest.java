@@ -17,7 +17,6 @@ import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies random entries in the formats of earlier releases, with a forced recovery past a lost entry in the middle. */
 final class LegacyWritesTest {
@@ -50,9 +49,6 @@ final class LegacyWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Earlier releases stored only the latest deleted_version",
-            withExceptions = AssertionError.class)
     void lateReopeningOfTheFirstOfTwoRestoredDeletionsIsRefused() {
         TestReplica replica = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
         for (long version : new long[] {30, 1L << 40}) {
@@ -67,8 +63,15 @@ final class LegacyWritesTest {
         deletion.getDeleteWorkspaceBuilder().setReservesVersion(true);
         replica.write(deletion.build());
 
-        assertThat(replica.write(Operations.createReopening(0, 30)).getOutcome())
-                .isNotEqualTo(Outcome.APPLIED);
+        WriteResult refusal = replica.write(Operations.createReopening(0, 30));
+        assertThat(refusal.getOutcome()).isEqualTo(Outcome.WORKSPACE_DELETED);
+        assertThat(replica.write(Operations.createReopening(0, refusal.getVersion())).getOutcome())
+                .isEqualTo(Outcome.APPLIED);
+
+        // The row has reserved versions now, and its older ones are still unrecorded.
+        long acknowledgedVersion = replica.write(deletion.build()).getVersion();
+        assertThat(replica.write(Operations.createReopening(0, acknowledgedVersion)).getOutcome())
+                .isEqualTo(Outcome.WORKSPACE_DELETED);
     }
 
     /** Returns {@code result} without the fields that were added after bf7e083. */

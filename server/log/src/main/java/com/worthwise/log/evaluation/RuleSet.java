@@ -6,7 +6,8 @@ package com.worthwise.log.evaluation;
  * @param ordersFields false if one source version orders the whole document, and workspaces have no creation time
  * @param tracksLostSources false if any source version replaces a lost row, and a restore compares every field that a tombstone retains
  * @param countsRestrictions false if a change leaves the workspace's number of restricted documents unknown
+ * @param refusesAmbiguousReopening false if the acknowledged version of a deletion always reopens the workspace
  */
-public record RuleSet(boolean ordersFields, boolean tracksLostSources, boolean countsRestrictions) {
-    public static final RuleSet CURRENT = new RuleSet(true, true, true);
+public record RuleSet(boolean ordersFields, boolean tracksLostSources, boolean countsRestrictions, boolean refusesAmbiguousReopening) {
+    public static final RuleSet CURRENT = new RuleSet(true, true, true, true);
 }

@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.WriteResult.Outcome;
 /** Decides one creation, deletion or reopening of a workspace. {@link WorkspaceDeletions} orders deletions against each other. */
 public final class WorkspaceWrites {
     private final ByteString key;
+    private final RuleSet rules;
     private final long logTimeMillis;
     private final long previousVersion;
     private long lastVersion;
@@ -20,6 +21,7 @@ public final class WorkspaceWrites {
 
     public WorkspaceWrites(WriteTransaction transaction, ByteString key) {
         this.key = key;
+        rules = transaction.getRules();
         logTimeMillis = transaction.getLogTimeMillis();
         previousVersion = transaction.getLastVersion();
         lastVersion = previousVersion;
@@ -34,6 +36,7 @@ public final class WorkspaceWrites {
                 .build());
         row = row.toBuilder()
                 .setAcknowledgedDeletedVersion(original.getAcknowledgedDeletedVersion())
+                .setUnrecordedDeletedVersion(original.getUnrecordedDeletedVersion())
                 .clearReservedVersions()
                 .addAllReservedVersions(original.getReservedVersionsList())
                 .build();
@@ -71,8 +74,7 @@ public final class WorkspaceWrites {
         PutWorkspace put = operation.getPutWorkspace();
         boolean missedDeletion = put.hasDeletion() && WorkspaceDeletions.hasMissed(row, put.getDeletion());
         if (Changes.isDeleted(row)) {
-            if (operation.getIfVersion() != WorkspaceDeletions.getPublicVersion(row)
-                    && operation.getIfVersion() != WorkspaceDeletions.getAcknowledgedVersion(row)) {
+            if (!isReopenedBy(operation.getIfVersion())) {
                 return createDeletionResult(Outcome.WORKSPACE_DELETED, WorkspaceDeletions.getPublicVersion(row), row);
             }
         } else if (row.getLatestVersion() == 0) {
@@ -90,6 +92,11 @@ public final class WorkspaceWrites {
             applyDeletion(put.getDeletion());
         }
         return applyOpening();
+    }
+
+    private boolean isReopenedBy(long version) {
+        return WorkspaceDeletions.identifiesDeletion(row, version)
+                || (!rules.refusesAmbiguousReopening() && version == WorkspaceDeletions.getAcknowledgedVersion(row));
     }
 
     private WriteResult deleteWorkspace(WriteOperation operation) {

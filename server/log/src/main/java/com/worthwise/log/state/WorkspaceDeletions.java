@@ -49,6 +49,15 @@ public final class WorkspaceDeletions {
         return row.getAcknowledgedDeletedVersion() != 0 ? row.getAcknowledgedDeletedVersion() : getPublicVersion(row);
     }
 
+    /**
+     * Returns true if {@code version} reopens the deleted workspace. The acknowledged version does not if it can be the public version
+     * of an earlier deletion, because the request could then be a late repeat of that deletion's reopening.
+     */
+    public static boolean identifiesDeletion(WorkspaceRow row, long version) {
+        return version == getPublicVersion(row)
+                || (version == getAcknowledgedVersion(row) && version > getMaxUnrecordedVersion(row));
+    }
+
     /** Returns true if the workspace has had neither {@code deletion} nor a later one. */
     public static boolean hasMissed(WorkspaceRow row, DeleteWorkspace deletion) {
         boolean sameWithoutTime =
@@ -102,6 +111,8 @@ public final class WorkspaceDeletions {
         }
         if (deletion.getReservesVersion()) {
             reservePublicVersion(result, version);
+            long unrecordedVersion = getMaxUnrecordedVersion(row);
+            result.setUnrecordedDeletedVersion(unrecordedVersion >= version ? unrecordedVersion : 0);
         }
         return result;
     }
@@ -119,6 +130,11 @@ public final class WorkspaceDeletions {
         }
         ranges.removeIf(range -> range.getLastVersion() <= partitionVersion);
         row.clearReservedVersions().addAllReservedVersions(ranges);
+    }
+
+    /** A row without reserved versions is from an earlier release, or the partition has passed all its public versions. */
+    private static long getMaxUnrecordedVersion(WorkspaceRow row) {
+        return row.getReservedVersionsCount() == 0 ? row.getRestoredDeletedVersion() : row.getUnrecordedDeletedVersion();
     }
 
     private static long getHighestPublicVersion(WorkspaceRow row) {
