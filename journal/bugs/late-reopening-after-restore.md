@@ -20,4 +20,15 @@ A repeat of the first reopening, with `If-Match: "39"`, then got 200. The worksp
 **Second fix.** The row stores the ranges of `deleted_version`s that the partition has not reached, and a deletion skips them. Each number in a range took a real deletion, so a backup
 cannot force a long skip. This also covers the first of two restored deletions. Beyond 64 ranges, a restored deletion gets the next consecutive number instead of its own.
 Rows of earlier releases have no ranges, and keep the first fix. Such a row has lost its earlier numbers, so only refusing the `version` of `DELETE W`, or an unbounded skip, would close the rest.
-`LegacyWritesTest.lateReopening*` shows it, and is expected to fail.
+
+**Third fix.** The lost numbers cannot be recovered. Restoring the deletions 30 and 2^40, or 31 and 2^40, leaves equal rows. A new deletion at version 30 and
+`If-Match: "30"` are then a late repeat in the first history, and a valid reopening in the second. So one of three promises must go:
+
+| Give up | Consequence |
+|---|---|
+| A late reopening is refused | A wrong answer, by chance |
+| The `version` of `DELETE W` is valid in `min_version` | A client that keeps its highest version would silently stop waiting for its writes |
+| **That `version` reopens the workspace** | 410, which names the `deleted_version` that does. Chosen, because it is the only visible one |
+
+It applies only while the `version` is not above the highest number that an earlier release gave the workspace, which the row now keeps. Entries of those releases
+replay under the old rule. `LegacyWritesTest.lateReopening*` failed before.

@@ -65,12 +65,14 @@ final class LegacyWritesTest {
 
         WriteResult refusal = replica.write(Operations.createReopening(0, 30));
         assertThat(refusal.getOutcome()).isEqualTo(Outcome.WORKSPACE_DELETED);
-        assertThat(replica.write(Operations.createReopening(0, refusal.getVersion())).getOutcome())
+        assertThat(replica.write(Operations.createReopening(0, refusal.getVersion()))
+                        .getOutcome())
                 .isEqualTo(Outcome.APPLIED);
 
         // The row has reserved versions now, and its older ones are still unrecorded.
         long acknowledgedVersion = replica.write(deletion.build()).getVersion();
-        assertThat(replica.write(Operations.createReopening(0, acknowledgedVersion)).getOutcome())
+        assertThat(replica.write(Operations.createReopening(0, acknowledgedVersion))
+                        .getOutcome())
                 .isEqualTo(Outcome.WORKSPACE_DELETED);
     }
 

@@ -8,6 +8,10 @@ package com.worthwise.log.evaluation;
  * @param countsRestrictions false if a change leaves the workspace's number of restricted documents unknown
  * @param refusesAmbiguousReopening false if the acknowledged version of a deletion always reopens the workspace
  */
-public record RuleSet(boolean ordersFields, boolean tracksLostSources, boolean countsRestrictions, boolean refusesAmbiguousReopening) {
+public record RuleSet(
+        boolean ordersFields,
+        boolean tracksLostSources,
+        boolean countsRestrictions,
+        boolean refusesAmbiguousReopening) {
     public static final RuleSet CURRENT = new RuleSet(true, true, true, true);
 }

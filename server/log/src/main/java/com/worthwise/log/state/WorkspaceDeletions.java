@@ -134,7 +134,9 @@ public final class WorkspaceDeletions {
 
     /** A row without reserved versions is from an earlier release, or the partition has passed all its public versions. */
     private static long getMaxUnrecordedVersion(WorkspaceRow row) {
-        return row.getReservedVersionsCount() == 0 ? row.getRestoredDeletedVersion() : row.getUnrecordedDeletedVersion();
+        return row.getReservedVersionsCount() == 0
+                ? row.getRestoredDeletedVersion()
+                : row.getUnrecordedDeletedVersion();
     }
 
     private static long getHighestPublicVersion(WorkspaceRow row) {
