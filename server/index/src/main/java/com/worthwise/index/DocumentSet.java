@@ -68,6 +68,15 @@ public final class DocumentSet {
         }
     }
 
+    /** Returns a copy of this set without {@code documentIds}, which must be below its ID limit. */
+    public DocumentSet copyWithout(int[] documentIds) {
+        long[] remainingWords = words.clone();
+        for (int documentId : documentIds) {
+            remainingWords[documentId >> 6] &= ~(1L << documentId);
+        }
+        return new DocumentSet(remainingWords);
+    }
+
     public boolean containsDocument(int documentId) {
         return (words[documentId >> 6] & (1L << documentId)) != 0;
     }

@@ -179,11 +179,7 @@ final class CandidateJoin {
                 .thenApply(_ -> {
                     List<Hit> hits = new ArrayList<>(chunks.size());
                     chunks.forEach(chunk -> decideChunk(chunk, hits));
-                    memory.settleMetadata(
-                            newDocuments.size(),
-                            newDocuments.stream()
-                                    .mapToLong(document -> document.row.getSerializedSize())
-                                    .sum());
+                    memory.settleMetadata(newDocuments.size(), sumRowBytes(newDocuments));
                     if (laterRound) {
                         hits.replaceAll(Hit::copyText);
                     }
@@ -231,14 +227,23 @@ final class CandidateJoin {
                     group,
                     minVersion,
                     readDeadlineMillis,
-                    SearchMemory.estimateMetadataBytes(group.size())));
+                    SearchMemory.estimateMetadataBytes(group.size()),
+                    sumRowBytes(group)));
         }
         return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
     }
 
-    /** Reserves {@code maxBytes} before the rows arrive, and asks again if they are larger. */
+    /**
+     * Reserves {@code maxBytes} before the rows arrive, and asks again if they are larger. {@code countedBytes} is the size
+     * with which the rows of {@code group} already count against the limit of the search.
+     */
     private CompletableFuture<?> readRows(
-            ShardDescriptor shard, List<DocumentState> group, long minVersion, long readDeadlineMillis, long maxBytes) {
+            ShardDescriptor shard,
+            List<DocumentState> group,
+            long minVersion,
+            long readDeadlineMillis,
+            long maxBytes,
+            long countedBytes) {
         memory.reserveMetadata(maxBytes);
         AtomicLong requiredBytes = new AtomicLong();
         Supplier<CompletableFuture<?>> read = () -> readShard(
@@ -252,11 +257,26 @@ final class CandidateJoin {
                         group.get(index).row = response.getRows(index);
                         group.get(index).freshness = response.getFreshness();
                     }
+                    memory.countMetadata(
+                            (requiredBytes.get() == 0 ? sumRowBytes(group) : requiredBytes.get()) - countedBytes);
                 });
         return (maxBytes < StoreMethods.MIN_CHARGED_RESPONSE_BYTES ? read.get() : enqueueLargeRead(read))
-                .thenCompose(_ -> requiredBytes.get() == 0
-                        ? CompletableFuture.completedFuture(null)
-                        : readRows(shard, group, minVersion, readDeadlineMillis, requiredBytes.get() * 9 / 8));
+                .thenCompose(_ -> {
+                    long rowBytes = requiredBytes.get();
+                    if (rowBytes == 0) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    memory.reserveMetadata(-maxBytes);
+                    return readRows(shard, group, minVersion, readDeadlineMillis, rowBytes * 9 / 8, rowBytes);
+                });
+    }
+
+    private static long sumRowBytes(List<DocumentState> documents) {
+        long rowBytes = 0;
+        for (DocumentState document : documents) {
+            rowBytes += document.row.getSerializedSize();
+        }
+        return rowBytes;
     }
 
     /** A store admits only one read above its budget at a time, so concurrent reads of one search would refuse each other. */

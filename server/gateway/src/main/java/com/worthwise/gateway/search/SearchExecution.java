@@ -30,6 +30,8 @@ final class SearchExecution {
     private final CandidateJoin join;
     private final HitList hitList;
     private int joinCount;
+    /** The rounds in which the join dropped a candidate. */
+    private int droppingJoinCount;
 
     SearchExecution(ShardPlan plan, SearchQuery query, Ranking ranking, long deadlineMillis) {
         this.plan = plan;
@@ -59,8 +61,10 @@ final class SearchExecution {
             }
         }
         // Drops are rare, so the first round reads no spare text. Later rounds double, to cross a long run of them.
+        // Without drops they only replace the chunks of full documents, which takeCandidates skips without a read.
+        int doublingCount = Math.min(joinCount, droppingJoinCount + 2);
         List<Candidate> candidates =
-                takeCandidates(Math.min(MAX_JOIN_CANDIDATE_COUNT, missingCount << Math.min(joinCount, 10)));
+                takeCandidates(Math.min(MAX_JOIN_CANDIDATE_COUNT, missingCount << Math.min(doublingCount, 10)));
         if (candidates.isEmpty() && join.hasCheckedVersions()) {
             ranking.skipDocuments(hitList.listFullDocuments());
             return ranking.isExhausted() ? continueSearch() : ranking.refill().thenCompose(_ -> continueSearch());
@@ -68,10 +72,12 @@ final class SearchExecution {
         joinCount++;
         query.getMemory().reserveChunks(candidates.size());
         int maxHitCount = hitList.getHitCount() + candidates.size();
-        return join.joinCandidates(candidates).thenCompose(this::addHits).thenCompose(_ -> {
-            query.getMemory().releaseChunks(maxHitCount - hitList.getHitCount());
-            return continueSearch();
-        });
+        return join.joinCandidates(candidates)
+                .thenCompose(hits -> addHits(hits, candidates.size()))
+                .thenCompose(_ -> {
+                    query.getMemory().releaseChunks(maxHitCount - hitList.getHitCount());
+                    return continueSearch();
+                });
     }
 
     /** Skips the candidates of documents that have all their hits. */
@@ -92,14 +98,19 @@ final class SearchExecution {
     }
 
     /** A keyword ranking can analyze the text of each hit, which for many hits would delay a network thread. */
-    private CompletableFuture<?> addHits(List<Hit> hits) {
+    private CompletableFuture<?> addHits(List<Hit> hits, int candidateCount) {
         Runnable task = () -> {
+            int acceptedCount = 0;
             for (Hit hit : hits) {
                 if (ranking.acceptsHit(hit)) {
+                    acceptedCount++;
                     hitList.addHit(hit);
                 } else {
                     context.metrics().countEvent(GatewayMetrics.Event.STALE_CANDIDATE);
                 }
+            }
+            if (acceptedCount < candidateCount) {
+                droppingJoinCount++;
             }
         };
         boolean inline = query.getMode() == SearchMode.VECTOR || hits.size() <= SearchApi.MAX_INLINE_HIT_COUNT;

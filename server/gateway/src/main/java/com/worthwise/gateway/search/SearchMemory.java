@@ -28,8 +28,10 @@ final class SearchMemory {
     private long usedBytes;
     /** The size of the rows that earlier joins have kept. */
     private long metadataBytes;
-    /** What the running join has reserved for rows. */
+    /** The size of the rows of the running join, as far as the stores have reported it. */
     private long pendingMetadataBytes;
+    /** What the running join has reserved for rows, which includes spare capacity. */
+    private long metadataReservationBytes;
 
     SearchMemory(Admission admission) {
         this.admission = admission;
@@ -40,6 +42,7 @@ final class SearchMemory {
         usedBytes = 0;
         metadataBytes = 0;
         pendingMetadataBytes = 0;
+        metadataReservationBytes = 0;
     }
 
     void reserveCandidates(int candidateCount, ByteString workspaceKey) {
@@ -67,18 +70,25 @@ final class SearchMemory {
         return SPARE_METADATA_BYTES + (long) documentCount * TYPICAL_METADATA_BYTES;
     }
 
+    /** Changes the reservation of the running join by {@code byteCount}, which can be negative. */
     synchronized void reserveMetadata(long byteCount) {
+        metadataReservationBytes += byteCount;
+        reserveBytes(byteCount);
+    }
+
+    /** Changes the reported size of the running join's rows by {@code byteCount}, and throws if the search exceeds its limit. */
+    synchronized void countMetadata(long byteCount) {
         pendingMetadataBytes += byteCount;
         if (metadataBytes + pendingMetadataBytes > MAX_METADATA_BYTES) {
             throw ApiException.ofExceededLimit(
                     "the metadata of the matching documents", MAX_METADATA_BYTES, "bytes; lower top_k");
         }
-        reserveBytes(byteCount);
     }
 
     /** Replaces the reservations of a finished join by what it keeps. The row of a deleted or hidden document is nearly empty. */
     synchronized void settleMetadata(int documentCount, long rowBytes) {
-        usedBytes -= pendingMetadataBytes;
+        usedBytes -= metadataReservationBytes;
+        metadataReservationBytes = 0;
         pendingMetadataBytes = 0;
         metadataBytes += rowBytes;
         reserveBytes(rowBytes + (long) documentCount * DOCUMENT_BYTES);

@@ -23,7 +23,7 @@ final class ShardRanking implements Ranking {
     private static final int MAX_SCAN_CANDIDATE_COUNT = 65_536;
     private static final long MIN_SCAN_MILLIS = 100;
     private static final int REFILL_FACTOR = 4;
-    private static final int EXCLUDING_SCAN_CANDIDATE_COUNT = 1024;
+    private static final int MAX_EXCLUDING_CANDIDATE_COUNT = 256;
 
     private final ShardPlan plan;
     private final SearchContext context;
@@ -33,10 +33,11 @@ final class ShardRanking implements Ranking {
     private final List<ShardDescriptor> shards;
     private final CandidatePool pool = new CandidatePool();
     private final List<ShardAnswer<?>> scans = new ArrayList<>();
-    /** The shards whose longest scan did not suffice, with the number of documents that their last scan excluded. */
+    /** The number of documents that the last scan of each shard excluded. */
     private final Map<Long, Integer> excludedCountsByShardId = new HashMap<>();
 
     private Set<ByteString> skippedKeys = Set.of();
+    private int firstCandidateCount;
     private boolean incomplete;
 
     ShardRanking(ShardPlan plan, SearchQuery query, ShardScanner scanner, long deadlineMillis) {
@@ -53,6 +54,7 @@ final class ShardRanking implements Ranking {
         int candidateCount = scanner.prefersShortScans()
                 ? CandidateCounts.computeFirstCount(count, shards.size())
                 : CandidateCounts.computeFullCount(count);
+        firstCandidateCount = candidateCount;
         // With several shards, a quarter of the time is kept for joining what the responsive ones returned.
         long scanDeadlineMillis = shards.size() == 1 || query.getMinVersion() > 0
                 ? deadlineMillis
@@ -72,9 +74,7 @@ final class ShardRanking implements Ranking {
         CandidatePool.OpenShard open = Objects.requireNonNull(pool.findBestOpenShard());
         long shardId = open.shard().getShardId();
         boolean longestScan = open.requestedCount() >= MAX_SCAN_CANDIDATE_COUNT;
-        // A shard cannot use its vector index with exclusions, so longer scans come first.
-        boolean excluding = longestScan || excludedCountsByShardId.containsKey(shardId);
-        boolean excludesMore = excluding && skippedKeys.size() > excludedCountsByShardId.getOrDefault(shardId, 0);
+        boolean excludesMore = skippedKeys.size() > excludedCountsByShardId.getOrDefault(shardId, 0);
         if ((longestScan && !excludesMore) || getRemainingMillis() <= 0) {
             incomplete = true;
             pool.closeShard(open.shard());
@@ -85,13 +85,12 @@ final class ShardRanking implements Ranking {
         if (excludesMore) {
             excludedCountsByShardId.put(shardId, skippedKeys.size());
             query.getMemory().releaseCandidates(pool.removeDocuments(skippedKeys));
-            candidateCount = EXCLUDING_SCAN_CANDIDATE_COUNT;
+            // The next documents can be as long as the excluded ones, and then most of a longer scan would be skipped
+            // too.
+            candidateCount = Math.max(firstCandidateCount, Math.min(candidateCount, MAX_EXCLUDING_CANDIDATE_COUNT));
         }
         return scanShards(
-                List.of(open.shard()),
-                excluding ? skippedKeys : Set.of(),
-                candidateCount,
-                deadlineMillis - getRemainingMillis() / 4);
+                List.of(open.shard()), skippedKeys, candidateCount, deadlineMillis - getRemainingMillis() / 4);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
+import com.worthwise.index.DocumentSet;
 import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
@@ -123,9 +124,17 @@ final class IndexedDocuments {
 
     /** The tags of the result are chunk tags, so several of its entries can have the same handle. */
     Shortlist findCandidates(
-            QueryVector query, List<List<TermRange>> clauses, int candidateCount, double workspaceShare) {
-        Shortlist shortlist =
-                codes.findCandidates(query, candidateCount, postings.findDocuments(clauses), workspaceShare);
+            QueryVector query,
+            List<List<TermRange>> clauses,
+            Set<ByteString> excludedKeys,
+            int candidateCount,
+            double workspaceShare) {
+        DocumentSet documents = postings.findDocuments(clauses);
+        if (!excludedKeys.isEmpty()) {
+            documents = documents.copyWithout(
+                    excludedKeys.stream().mapToInt(ids::findId).toArray());
+        }
+        Shortlist shortlist = codes.findCandidates(query, candidateCount, documents, workspaceShare);
         if (!tagsByDocumentId.isEmpty()) {
             Arrays.setAll(
                     shortlist.chunkTags(),

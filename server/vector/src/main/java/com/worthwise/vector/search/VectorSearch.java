@@ -81,7 +81,7 @@ public final class VectorSearch implements ScanTarget {
         } else {
             CachedWorkspace cached = indexes.findLoadedWorkspace(request.getWorkspaceKey());
             response.setExhausted(
-                    (cached == null || !excludedKeys.isEmpty())
+                    (cached == null || (request.getExact() && !excludedKeys.isEmpty()))
                             ? scanExtents()
                             : request.getExact() ? scoreAllMatches(cached, response) : searchIndex(cached, response));
         }
@@ -116,6 +116,7 @@ public final class VectorSearch implements ScanTarget {
                 .findMatches(
                         query,
                         request.getFilter(),
+                        excludedKeys,
                         candidates.getCapacity(),
                         request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
                         request.getTarget().getMinVersion());
@@ -170,6 +171,7 @@ public final class VectorSearch implements ScanTarget {
         for (StoredChunk chunk : chunks) {
             float score = query.scoreCode(chunk.code(), 0, chunk.code().length);
             if (score >= candidates.getMinScore()
+                    && !excludedKeys.contains(chunk.documentKey())
                     && (!sharedHashes.contains(ChunkReader.getDocumentHash(chunk.documentKey()))
                             || passesFilter(chunk.documentKey()))
                     && offeredChunks.add(Map.entry(chunk.documentKey(), chunk.hash()))) {

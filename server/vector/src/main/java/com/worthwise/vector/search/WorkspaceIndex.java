@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -251,10 +252,16 @@ final class WorkspaceIndex {
      */
     @Nullable
     Matches findMatches(
-            QueryVector query, DocumentFilter filter, int candidateCount, double workspaceShare, long minVersion) {
+            QueryVector query,
+            DocumentFilter filter,
+            Set<ByteString> excludedKeys,
+            int candidateCount,
+            double workspaceShare,
+            long minVersion) {
         List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
         return readIndex(minVersion, queuedAge -> {
-            Shortlist shortlist = documents.findCandidates(query, clauses, candidateCount, workspaceShare);
+            Shortlist shortlist =
+                    documents.findCandidates(query, clauses, excludedKeys, candidateCount, workspaceShare);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         });
     }

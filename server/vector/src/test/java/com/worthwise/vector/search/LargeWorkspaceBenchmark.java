@@ -39,6 +39,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -299,7 +300,7 @@ public final class LargeWorkspaceBenchmark {
         int candidateCount = topK + 4 + topK / 8;
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         QueryVector vector = codec.prepareQuery(queries[query]);
-        Shortlist shortlist = index.findCandidates(vector, clauses.get(), candidateCount, 1);
+        Shortlist shortlist = index.findCandidates(vector, clauses.get(), Set.of(), candidateCount, 1);
         TopChunks results = new TopChunks(candidateCount);
         for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; costs.batchCount++) {
             for (; rank < end; rank++, costs.fullCodeCount++) {

@@ -21,6 +21,7 @@ import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -184,7 +185,8 @@ class WorkspaceIndexTest {
 
     private WorkspaceIndex.Matches searchIndex(WorkspaceIndex target, int seed, boolean current) {
         DocumentFilter filter = DocumentFilter.newBuilder().addPrincipals("*").build();
-        return target.findMatches(codec.prepareQuery(createVector(seed)), filter, 1, 1, current ? Long.MAX_VALUE : 0);
+        return target.findMatches(
+                codec.prepareQuery(createVector(seed)), filter, Set.of(), 1, 1, current ? Long.MAX_VALUE : 0);
     }
 
     private static long getBestSeed(WorkspaceIndex.Matches matches) {

@@ -2,9 +2,13 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.message.GetChunkTextsRequest;
+import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +165,59 @@ class SearchRefillSimulationTest {
 
         assertThat(reply.listHitValues("document_id")).isEmpty();
         assertThat(api.readCounter("search.stale.candidates")).isEqualTo(pageCount);
+    }
+
+    /** The store's first answers claim growing sizes, as they do while the rows are rewritten. */
+    @ParameterizedTest
+    @CsvSource({"59, 200", "20 30 40, 200", "61, 413"})
+    void appliesTheLimitOnMetadataToTheLastReportedSize(String requiredMibs, int expectedStatus) {
+        writeShortPages(3);
+        Iterator<String> sizes = List.of(requiredMibs.split(" ", -1)).iterator();
+        api.simulation
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        message.payload() instanceof GetMetadataResponse response && sizes.hasNext()
+                                ? response.toBuilder()
+                                        .clearRows()
+                                        .setRequiredBytes(Long.parseLong(sizes.next()) << 20)
+                                        .build()
+                                : message.payload()));
+
+        api.client.waitForReply(workspace.startSearch(Map.of("query", "apple"))).requireStatus(expectedStatus);
+
+        assertThat(sizes).isExhausted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vector", "keyword"})
+    void doesNotListAllChunksOfDocumentsThatHaveTheirHits(String mode) {
+        int pageCount = 5;
+        for (int page = 0; page < pageCount; page++) {
+            String paragraph = "apple ".repeat(110 - 20 * page) + "other ".repeat(20 * page);
+            workspace.putText(
+                    "long" + page,
+                    IntStream.range(0, 2000)
+                            .mapToObj(index -> paragraph + index)
+                            .collect(Collectors.joining("\n\n")));
+        }
+        workspace.searchLatest(Map.of("query", "apple", "mode", mode));
+        api.waitUntilSettled();
+        List<Integer> requestedCounts = new ArrayList<>();
+        api.dropMessages(message -> {
+            switch (message.payload()) {
+                case SearchVectorsRequest request -> requestedCounts.add(request.getCandidateCount());
+                case SearchKeywordsRequest request -> requestedCounts.add(request.getCandidateCount());
+                case GetChunkTextsRequest request -> requestedCounts.add(request.getChunksCount());
+                default -> {}
+            }
+            return false;
+        });
+
+        Reply reply = workspace.searchDocuments(Map.of("query", "apple", "mode", mode, "max_hits_per_document", 1));
+
+        assertThat(reply.listHitValues("document_id")).hasSize(pageCount).doesNotHaveDuplicates();
+        assertThat(reply.isPartial()).isFalse();
+        assertThat(requestedCounts.stream().mapToInt(Integer::intValue).sum()).isLessThan(2000);
     }
 
     private void rejectOneChunk(TestWorkspace target) {
