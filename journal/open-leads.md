@@ -15,7 +15,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- After a restart, a vector that replaced a provisional one may keep that one's index assignment, so an approximate search may miss it.
 - The opt-in `RealEmbedderTest` compares scores with vectors of whole chunks, but its model truncates, so chunks are now divided. It probably fails, and its figures in `docs/embedders.md` predate that.
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
 - If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.

@@ -295,6 +295,7 @@ final class VectorStore implements Store, VectorSink {
                 Keys.getWorkspaceKey(documentKey),
                 VectorRows.createKey(documentKey, hash),
                 value,
+                false,
                 null,
                 age,
                 mutations));
@@ -353,7 +354,7 @@ final class VectorStore implements Store, VectorSink {
             byte[] key = VectorRows.createKey(chunk.getDocument().getKey(), chunk.getHash());
             byte[] value = VectorRows.createValue(chunk.getHash(), vector.code());
             byte[] row = retryQueue.isProvisional(chunk) ? endStoredVector(chunk, key, mutations) : null;
-            putVector(chunk.getWorkspaceKey(), key, value, row, chunk.getAge(), mutations);
+            putVector(chunk.getWorkspaceKey(), key, value, vector.retryCause() != null, row, chunk.getAge(), mutations);
             if (vector.retryCause() == null) {
                 chunk.setStoredCode(vector.code());
                 retryQueue.resolveChunk(chunk, mutations);
@@ -387,6 +388,7 @@ final class VectorStore implements Store, VectorSink {
             ByteString workspaceKey,
             byte[] key,
             byte[] value,
+            boolean provisional,
             byte @Nullable [] row,
             PendingAge age,
             WriteBatch mutations) {
@@ -396,7 +398,7 @@ final class VectorStore implements Store, VectorSink {
             sampledWorkspaceKeys.add(workspaceKey);
         }
         // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
-        indexes.applyVector(workspaceKey, key, value, row, age);
+        indexes.applyVector(workspaceKey, key, value, provisional, row, age);
         uncommittedVectorKeys.add(key);
     }
 

@@ -130,12 +130,12 @@ final class CachedWorkspace {
         }
     }
 
-    void applyVector(byte[] key, byte[] value, byte @Nullable [] documentRow, PendingAge age) {
+    void applyVector(byte[] key, byte[] value, boolean provisional, byte @Nullable [] documentRow, PendingAge age) {
         addedCountSinceTraining++;
         WorkspaceIndex current = index;
         if (current != null) {
             persistence.recordNewAssignments(1);
-            current.applyVector(key, value, documentRow, age);
+            current.applyVector(key, value, provisional, documentRow, age);
             scheduleDueWork(current);
         }
     }

@@ -24,6 +24,10 @@ record ChunkHandles(LongArrayList documentHashes, IntArrayList chunkTags) {
 
     /** The result is part of the storage format. */
     long hashHandle(int index) {
-        return documentHashes.getLong(index) + chunkTags.getInt(index) * 0x9E3779B97F4A7C15L;
+        return hashHandle(documentHashes.getLong(index), chunkTags.getInt(index));
+    }
+
+    static long hashHandle(long documentHash, int chunkTag) {
+        return documentHash + chunkTag * 0x9E3779B97F4A7C15L;
     }
 }

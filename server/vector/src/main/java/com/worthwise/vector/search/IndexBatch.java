@@ -28,6 +28,9 @@ final class IndexBatch implements StagedComputation {
     final List<Map.Entry<byte[], byte[]>> documents = new ArrayList<>();
     final List<Map.Entry<byte[], byte[]>> vectors = new ArrayList<>();
 
+    /** The keys of the provisional ones among {@link #vectors}. */
+    final List<byte[]> provisionalKeys = new ArrayList<>();
+
     /** One for each of {@link #vectors}, after the tasks have run. */
     final EncodedEntry[] entries;
 
@@ -62,6 +65,11 @@ final class IndexBatch implements StagedComputation {
                 if (excludedKeys.isEmpty() || !excludedKeys.contains(ByteBuffer.wrap(cursor.getKey()))) {
                     vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
                 }
+            }
+        }
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.PROVISIONAL, startKey, batchEndKey)) {
+            while (cursor.advance()) {
+                provisionalKeys.add(cursor.getKey());
             }
         }
         entries = new EncodedEntry[vectors.size()];

@@ -12,11 +12,14 @@ import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.message.DocumentAccess;
+import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -32,6 +35,10 @@ final class IndexedDocuments {
     private final TermPostings postings = new TermPostings();
     private final DocumentIds ids = new DocumentIds();
     private final Int2ObjectOpenHashMap<EntryTags> tagsByDocumentId = new Int2ObjectOpenHashMap<>();
+
+    /** The handle hashes of the entries whose vectors another vector of the same chunk will replace. */
+    private final LongSet provisionalHandles = new LongOpenHashSet();
+
     private long tagHeapBytes;
 
     IndexedDocuments(CodeIndex codes) {
@@ -59,6 +66,12 @@ final class IndexedDocuments {
         EntryTags previousTags = tagsByDocumentId.remove(previousId);
         if (previousId != DocumentIds.ABSENT) {
             IntSet keptTags = IntOpenHashSet.toSet(keptHashes.stream().mapToInt(previousTags::getEntryTag));
+            if (!provisionalHandles.isEmpty()) {
+                Arrays.stream(codes.listChunkTags(previousId))
+                        .filter(tag -> !keptTags.contains(tag))
+                        .forEach(tag -> provisionalHandles.remove(
+                                ChunkHandles.hashHandle(ChunkReader.getDocumentHash(documentKey), tag)));
+            }
             codes.updateDocument(previousId, documentId, keptTags::contains);
             if (documentId != previousId) {
                 postings.removeDocument(previousId);
@@ -95,6 +108,12 @@ final class IndexedDocuments {
         codes.addEntry(documentId, getEntryTag(documentId, key), entry);
     }
 
+    /** Keeps the entry of the vector with {@code key} out of everything that is stored or sent to a peer. */
+    void markProvisional(byte[] key) {
+        provisionalHandles.add(ChunkHandles.hashHandle(
+                ChunkReader.getDocumentHash(VectorRows.getDocumentKey(key)), getEntryTag(findDocumentId(key), key)));
+    }
+
     /** Has no effect if the vector was removed. */
     void moveVector(byte[] key, EncodedEntry entry) {
         int documentId = findDocumentId(key);
@@ -111,9 +130,11 @@ final class IndexedDocuments {
         int[] assignments = new int[handles.getCount()];
         Arrays.setAll(
                 assignments,
-                index -> codes.findAssignment(
-                        ids.findAnyId(handles.documentHashes().getLong(index)),
-                        handles.chunkTags().getInt(index)));
+                index -> provisionalHandles.contains(handles.hashHandle(index))
+                        ? CodeIndex.NO_ASSIGNMENT
+                        : codes.findAssignment(
+                                ids.findAnyId(handles.documentHashes().getLong(index)),
+                                handles.chunkTags().getInt(index)));
         return assignments;
     }
 

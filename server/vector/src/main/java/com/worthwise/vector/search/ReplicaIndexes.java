@@ -141,10 +141,15 @@ public final class ReplicaIndexes {
 
     /** {@code documentRow} is null unless the vector replaces another one of the same chunk. */
     public void applyVector(
-            ByteString workspaceKey, byte[] key, byte[] value, byte @Nullable [] documentRow, PendingAge age) {
+            ByteString workspaceKey,
+            byte[] key,
+            byte[] value,
+            boolean provisional,
+            byte @Nullable [] documentRow,
+            PendingAge age) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
-            cached.applyVector(key, value, documentRow, age);
+            cached.applyVector(key, value, provisional, documentRow, age);
         }
     }
 

@@ -135,6 +135,7 @@ final class WorkspaceIndex {
             for (int index = 0; index < batch.entries.length; index++) {
                 documents.addVector(batch.vectors.get(index).getKey(), batch.entries[index]);
             }
+            batch.provisionalKeys.forEach(documents::markProvisional);
             nextLoadKey = batch.nextKey == null ? null : UnsafeByteOperations.unsafeWrap(batch.nextKey);
         });
         runExclusively(() -> {});
@@ -218,7 +219,7 @@ final class WorkspaceIndex {
     }
 
     /** With a {@code documentRow}, the previous vector of the chunk is removed in the same step. */
-    void applyVector(byte[] key, byte[] value, byte @Nullable [] documentRow, PendingAge age) {
+    void applyVector(byte[] key, byte[] value, boolean provisional, byte @Nullable [] documentRow, PendingAge age) {
         // Encoding takes ten times as long as adding, so it precedes the lock once there are searches.
         EncodedEntry entry = loaded ? codebook.encodeEntry(value, VectorRows.CODE_OFFSET) : null;
         applyChange(
@@ -236,6 +237,9 @@ final class WorkspaceIndex {
                             entry != null && entry.isEncodedBy(codebook)
                                     ? entry
                                     : codebook.encodeEntry(value, VectorRows.CODE_OFFSET));
+                    if (provisional) {
+                        documents.markProvisional(key);
+                    }
                 },
                 age);
     }

@@ -46,7 +46,12 @@ class WorkspaceIndexTest {
             .getDisk()
             .openDatabase(
                     "replica",
-                    List.of(VectorTables.DOCUMENTS, VectorTables.VECTORS, VectorTables.PENDING, VectorTables.REJECTED));
+                    List.of(
+                            VectorTables.DOCUMENTS,
+                            VectorTables.VECTORS,
+                            VectorTables.PENDING,
+                            VectorTables.REJECTED,
+                            VectorTables.PROVISIONAL));
 
     @Test
     void searchSeesOrReportsEveryEarlierChangeBesideOtherSearchesAndMaintenance() throws Exception {
@@ -172,7 +177,7 @@ class WorkspaceIndexTest {
         batch.put(VectorTables.VECTORS, VectorRows.createKey(key, hash), value);
         database.write(batch);
         target.applyDocument(key.toByteArray(), row, List.of(hash), new PendingAge(Math.abs(seed), 0));
-        target.applyVector(VectorRows.createKey(key, hash), value, null, new PendingAge(Math.abs(seed), 0));
+        target.applyVector(VectorRows.createKey(key, hash), value, false, null, new PendingAge(Math.abs(seed), 0));
     }
 
     private long findBestSeed(int seed) {
