@@ -30,7 +30,17 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
             Pattern.compile("( [0-9a-f]{32})?\\.(md|markdown|txt)$", Pattern.CASE_INSENSITIVE);
 
     /** The unit of ranking. {@code hash} is empty for the title of a document without text. */
-    record Chunk(ByteString hash, byte[] title, Supplier<byte[]> textReader) {
+    public record Chunk(ByteString hash, byte[] title, Supplier<byte[]> textReader) {
+        /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
+        public byte[] analyzeTerms() {
+            TermCounter counter = new TermCounter();
+            TextAnalyzer.visitTerms(
+                    textReader.get(), (term, _) -> counter.addTerm(ChunkTerms.hashTerm(term, term.length), 1));
+            TextAnalyzer.visitTerms(
+                    title, (term, _) -> counter.addTerm(ChunkTerms.hashTerm(term, term.length), TITLE_WEIGHT));
+            return counter.encodeTerms();
+        }
+
         /** Visits the texts whose terms together are those of the chunk. */
         void visitTexts(Consumer<byte[]> visitor) {
             visitor.accept(textReader.get());
@@ -41,7 +51,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     }
 
     /** Returns the distinct chunks, in text order. */
-    List<Chunk> listChunks() {
+    public List<Chunk> listChunks() {
         byte[] title = joinTitleAndFileName().getBytes(StandardCharsets.UTF_8);
         ChunkList chunkList = text.getChunks();
         if (chunkList.getChunkCount() == 0) {

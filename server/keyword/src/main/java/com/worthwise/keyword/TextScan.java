@@ -109,7 +109,7 @@ public final class TextScan {
         for (int index = 0; index < matchedTermCount; index++) {
             int termIndex = matchedTermIndexes[index];
             occurrences[2 * index] = (char) termIndex;
-            occurrences[2 * index + 1] = (char) frequencies[termIndex];
+            occurrences[2 * index + 1] = (char) Math.min(frequencies[termIndex], ChunkTerms.MAX_FREQUENCY);
             frequencies[termIndex] = 0;
         }
         matchedTermCount = 0;

@@ -1,0 +1,212 @@
+package com.worthwise.keyword;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the best chunks of a {@link TermSearch} without scanning the lists of its most frequent terms.
+ *
+ * <p>The rarest terms <em>lead</em>: their lists are scanned, and rank the chunks by the sum of their scores. The other terms are only
+ * looked up, for tiers of that ranking that double in size. The search ends when the lower half of the tiers so far has added almost
+ * nothing to the best chunks, so it can miss one that ranks still lower. If that does not happen soon, or a chunk without any leading
+ * term could be among the best, more terms lead and the search starts again. The result is exact if all terms lead, as they do if they
+ * have few postings, or if all are frequent.
+ */
+final class BestChunkFinder {
+    /** Terms lead, the rarest first, as long as they have at most this many postings together. */
+    private static final int MAX_EXACT_POSTING_COUNT = 200_000;
+    /** The same for terms that are not common. */
+    private static final int MAX_LEADING_POSTING_COUNT = 1_500_000;
+    /** A term is common if it is in more than the chunks divided by this. */
+    private static final int COMMON_TERM_DIVISOR = 16;
+
+    private static final int MIN_TIER_SIZE = 1024;
+    private static final int POOL_FACTOR = 2;
+    private static final double MAX_LATE_SHARE = 0.03;
+    private static final double BOUND_SHARE = 1;
+    private static final int RESCORE_COST = 64;
+    /** One check of a chunk by the storage costs as much as this many chunks of a check of all. */
+    private static final int CHECK_COST = 128;
+
+    private static final int MAX_POOL_GROWTH = 16;
+    private static final int MAX_POOL_SIZE = 1 << 18;
+
+    private final List<SourcePostings> sources;
+    private final SearchStorage storage;
+    private final long[] matchCounts;
+    private final TermWeights weights;
+    private final boolean includesAllAllowed;
+    private final int count;
+    /** The indexes of the terms that have postings, the rarest first. */
+    private final int[] termIndexes;
+
+    private final long chunkCount;
+    private int leadingCount;
+    private boolean restricted;
+
+    /** {@code includesAllAllowed} is that of {@link SourcePostings#collectChunks}. */
+    BestChunkFinder(
+            List<SourcePostings> sources,
+            SearchStorage storage,
+            long[] matchCounts,
+            TermWeights weights,
+            boolean includesAllAllowed,
+            int count) {
+        this.sources = sources;
+        this.storage = storage;
+        this.matchCounts = matchCounts;
+        this.weights = weights;
+        this.includesAllAllowed = includesAllAllowed;
+        this.count = count;
+        termIndexes = IntStream.range(0, matchCounts.length)
+                .filter(index -> matchCounts[index] > 0)
+                .toArray();
+        IntArrays.stableSort(termIndexes, (left, right) -> Long.compare(matchCounts[left], matchCounts[right]));
+        chunkCount = sources.stream().mapToLong(source -> source.chunkCount).sum();
+    }
+
+    List<ScoredChunk> findChunks() {
+        leadingCount = countInitialLeadingTerms();
+        while (true) {
+            ChunkSelection selection = new ChunkSelection(sources, storage, count);
+            if (tryFillSelection(selection)) {
+                return selection.listChunks();
+            }
+        }
+    }
+
+    private int countInitialLeadingTerms() {
+        long allowedCount =
+                sources.stream().mapToLong(SourcePostings::countAllowedChunks).sum();
+        if (includesAllAllowed || allowedCount <= POOL_FACTOR * MIN_TIER_SIZE) {
+            return termIndexes.length;
+        }
+        long postingCount = 0;
+        for (int index = 0; index < termIndexes.length; index++) {
+            long matchCount = matchCounts[termIndexes[index]];
+            postingCount += matchCount;
+            boolean common = matchCount > chunkCount / COMMON_TERM_DIVISOR;
+            if (postingCount > (common ? MAX_EXACT_POSTING_COUNT : MAX_LEADING_POSTING_COUNT)) {
+                return index == 0 && common ? termIndexes.length : Math.max(1, index);
+            }
+        }
+        return termIndexes.length;
+    }
+
+    /** Returns false after a change of the leading terms or of the allowed chunks. */
+    private boolean tryFillSelection(ChunkSelection selection) {
+        int[] leadingTerms = Arrays.copyOf(termIndexes, leadingCount);
+        int[] otherTerms = Arrays.copyOfRange(termIndexes, leadingCount, termIndexes.length);
+        long otherMaxScore = sumMaxScores(leadingCount);
+        int tierSize = otherTerms.length == 0 ? 2 * count : Math.max(MIN_TIER_SIZE, 8 * count);
+        int poolSize = chunkCount <= TermRun.MAX_COMPACT_CHUNK_COUNT
+                ? 2 * tierSize
+                : Math.max(MIN_TIER_SIZE, POOL_FACTOR * tierSize);
+        long[] pool = collectChunks(leadingTerms, poolSize, Long.MAX_VALUE);
+        int poolEnd = pool.length;
+        long rankedCount = 0;
+        while (true) {
+            long[] tier = Arrays.copyOfRange(pool, Math.max(0, poolEnd - tierSize), poolEnd);
+            poolEnd -= tier.length;
+            rankedCount += tier.length;
+            boolean exhausted = poolEnd == 0 && pool.length < poolSize;
+            selection.addChunks(addScores(tier, otherTerms, selection.getMinKey() - (otherMaxScore << Integer.SIZE)));
+            if (otherTerms.length == 0 && (exhausted || selection.isFull())) {
+                return true;
+            }
+            long minScore = ChunkPool.getScore(selection.getMinKey());
+            if (exhausted || (selection.isFull() && isConverged(selection, tier, rankedCount))) {
+                int previousCount = leadingCount;
+                while (leadingCount < termIndexes.length && BOUND_SHARE * sumMaxScores(leadingCount) > minScore) {
+                    leadingCount++;
+                    if (!selection.isFull()) {
+                        break;
+                    }
+                }
+                return leadingCount == previousCount;
+            }
+            double checksPerSelection = selection.estimateChecksPerSelection();
+            if (poolEnd == 0
+                    && !restricted
+                    && checksPerSelection > 4
+                    && checksPerSelection * count * CHECK_COST > chunkCount) {
+                restricted = true;
+                sources.forEach(SourcePostings::restrictToSelectedChunks);
+                leadingCount = Math.max(leadingCount, countInitialLeadingTerms());
+                return false;
+            }
+            if (selection.isFull()
+                    && rankedCount * otherTerms.length * RESCORE_COST / checksPerSelection
+                            > matchCounts[otherTerms[0]]) {
+                leadingCount += Math.ceilDiv(otherTerms.length, 2);
+                return false;
+            }
+            tierSize = (int) Math.min(rankedCount, MAX_POOL_SIZE);
+            if (poolEnd == 0) {
+                poolSize = (int) Math.min((MAX_POOL_GROWTH - 1) * rankedCount, MAX_POOL_SIZE);
+                pool = collectChunks(leadingTerms, poolSize, pool[0]);
+                poolEnd = pool.length;
+            }
+        }
+    }
+
+    /** {@code tier} holds the last of the {@code rankedCount} chunks so far, in ascending order of their leading terms' scores. */
+    private boolean isConverged(ChunkSelection selection, long[] tier, long rankedCount) {
+        IntSet bestChunks = new IntOpenHashSet(count);
+        for (long key : selection.listKeys()) {
+            bestChunks.add(ChunkPool.getChunkNumber(key));
+        }
+        int lateCount = 0;
+        for (int index = 0; index < Math.min(tier.length, rankedCount / 2); index++) {
+            lateCount += bestChunks.contains(ChunkPool.getChunkNumber(tier[index])) ? 1 : 0;
+        }
+        return lateCount <= MAX_LATE_SHARE * count && 2L * tier.length >= rankedCount;
+    }
+
+    /** Returns the highest score that the terms from {@code start} on can give a chunk. */
+    private long sumMaxScores(int start) {
+        long sum = 0;
+        for (int index = start; index < termIndexes.length; index++) {
+            sum += weights.getMaxScore(termIndexes[index]);
+        }
+        return sum;
+    }
+
+    private long[] collectChunks(int[] leadingTerms, int poolSize, long endKey) {
+        ChunkPool pool = new ChunkPool(poolSize, endKey);
+        for (SourcePostings source : sources) {
+            source.collectChunks(leadingTerms, weights, includesAllAllowed, pool);
+        }
+        return pool.listKeys();
+    }
+
+    /** Returns the keys of {@code tier} from {@code minKey} on with the scores of {@code otherTerms} added, in ascending order. */
+    private long[] addScores(long[] tier, int[] otherTerms, long minKey) {
+        if (otherTerms.length == 0) {
+            return tier;
+        }
+        long[] keys = Arrays.stream(tier).filter(key -> key >= minKey).toArray();
+        ChunkPool.sortByChunkNumber(keys);
+        int start = 0;
+        for (SourcePostings source : sources) {
+            int end = start;
+            while (end < keys.length
+                    && ChunkPool.getChunkNumber(keys[end]) - source.firstChunkNumber < source.chunkCount) {
+                end++;
+            }
+            int[] ordinals = new int[end - start];
+            for (int index = 0; index < ordinals.length; index++) {
+                ordinals[index] = ChunkPool.getChunkNumber(keys[start + index]) - source.firstChunkNumber;
+            }
+            for (int score : source.computeScores(otherTerms, weights, ordinals)) {
+                keys[start++] += (long) score << Integer.SIZE;
+            }
+        }
+        Arrays.sort(keys);
+        return keys;
+    }
+}

@@ -1,0 +1,30 @@
+package com.worthwise.keyword;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Some chunks of one workspace, with ordinals from 0. */
+public sealed interface ChunkSource {
+    int getChunkCount();
+
+    /**
+     * @param deadChunks chunks that are never returned. They do not count for the statistics either, unless the run has more than
+     *     {@link TermRun#MAX_COMPACT_CHUNK_COUNT} chunks. If it is null, {@link SearchStorage} must reject the dead chunks.
+     */
+    record Run(TermRun run, @Nullable BitSet deadChunks) implements ChunkSource {
+        @Override
+        public int getChunkCount() {
+            return run.getChunkCount();
+        }
+    }
+
+    /** Live chunks in the format of {@link ChunkTerms}. A search reads all their terms. */
+    record Buffered(List<ByteBuffer> chunkTerms) implements ChunkSource {
+        @Override
+        public int getChunkCount() {
+            return chunkTerms.size();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.worthwise.keyword;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+
+/**
+ * The forward format: the terms of one chunk and its title, in no particular order.
+ *
+ * <pre>
+ * chunk terms = length in terms (2 bytes) | term...
+ * term        = frequency (1 byte) | term hash (5 bytes)
+ * </pre>
+ *
+ * Numbers are little-endian. A length or frequency that does not fit is stored as the highest value that does.
+ */
+public final class ChunkTerms {
+    static final int HASH_BITS = 40;
+    static final int MAX_FREQUENCY = 255;
+    static final int MAX_LENGTH = Character.MAX_VALUE;
+    static final int HEADER_BYTES = Character.BYTES;
+    static final int TERM_BYTES = 6;
+
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+    private ChunkTerms() {}
+
+    /** Returns a value that equals that of {@link TermRun#computeDigests} if a run has the same terms and length for the chunk. */
+    public static long computeDigest(ByteBuffer terms) {
+        long digest = getLength(terms);
+        for (int index = 0, count = getTermCount(terms); index < count; index++) {
+            long term = getTerm(terms, index);
+            digest += digestTerm(getHash(term), getFrequency(term));
+        }
+        return digest;
+    }
+
+    static long digestTerm(long hash, int frequency) {
+        return HashCommon.murmurHash3(hash << Byte.SIZE | frequency);
+    }
+
+    static long hashTerm(byte[] term, int length) {
+        return HASHER.hashBytesToLong(term, 0, length) >>> (Long.SIZE - HASH_BITS);
+    }
+
+    static int getLength(ByteBuffer terms) {
+        return Bytes.getChar(terms, terms.position());
+    }
+
+    static int getTermCount(ByteBuffer terms) {
+        return (terms.remaining() - HEADER_BYTES) / TERM_BYTES;
+    }
+
+    /** Returns the argument of {@link #getHash} and {@link #getFrequency}. */
+    static long getTerm(ByteBuffer terms, int index) {
+        // The eight bytes that end with the term are always within the buffer.
+        return Bytes.getLong(terms, terms.position() + index * TERM_BYTES) >>> Character.SIZE;
+    }
+
+    static long getHash(long term) {
+        return term >>> Byte.SIZE;
+    }
+
+    static int getFrequency(long term) {
+        return (int) term & MAX_FREQUENCY;
+    }
+}

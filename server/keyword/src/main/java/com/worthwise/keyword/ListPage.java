@@ -1,0 +1,167 @@
+package com.worthwise.keyword;
+
+import it.unimi.dsi.fastutil.chars.CharArrayList;
+import java.nio.ByteBuffer;
+
+/**
+ * A view of a page of a large {@link TermRun} with the postings of one frequent term in consecutive windows of ordinals. Postings have
+ * a fixed width and are grouped in buckets by the high bits of their ordinals, so a scan needs no prefix sum and a lookup no scan.
+ *
+ * <pre>
+ * page    = posting... | padding to a byte | first posting index of each bucket, and the posting count (2 bytes each)
+ *           | distinct impact (2 bytes)... | bucket count (4) | impact count (2) | low bit count (2) | CRC-32C
+ * posting = low bits of the ordinal | index of the impact
+ * </pre>
+ */
+final class ListPage {
+    /** The scores of a window fit into a level 1 cache. No bucket is larger, and no window spans pages. */
+    static final int WINDOW_BITS = 13;
+
+    static final int WINDOW_SIZE = 1 << WINDOW_BITS;
+    /** A page ends with the first window that gives it this many postings. */
+    static final int TARGET_POSTING_COUNT = 24_576;
+
+    /** Buckets have from this many postings to twice as many, on average. */
+    private static final int MIN_BUCKET_POSTING_COUNT = 16;
+
+    private static final int TRAILER_BYTES = Integer.BYTES + 2 * Character.BYTES + TermRun.CHECKSUM_BYTES;
+
+    private final ByteBuffer page;
+    private final int firstOrdinal;
+    private final int bucketCount;
+    private final int impactCount;
+    private final int lowBitCount;
+    private final int postingBits;
+    private final int impactsOffset;
+    private final int bucketsOffset;
+
+    /** {@code firstOrdinal} is the start of the page's first window. */
+    ListPage(ByteBuffer bytes, int firstOrdinal) {
+        page = bytes.slice();
+        this.firstOrdinal = firstOrdinal;
+        int trailerOffset = page.limit() - TRAILER_BYTES;
+        bucketCount = Bytes.getInt(page, trailerOffset);
+        impactCount = Bytes.getChar(page, trailerOffset + Integer.BYTES);
+        lowBitCount = Bytes.getChar(page, trailerOffset + Integer.BYTES + Character.BYTES);
+        postingBits = lowBitCount + Bytes.countBits(impactCount - 1);
+        impactsOffset = trailerOffset - impactCount * Character.BYTES;
+        bucketsOffset = impactsOffset - (bucketCount + 1) * Character.BYTES;
+    }
+
+    static int getWindowStart(int ordinal) {
+        return ordinal & -WINDOW_SIZE;
+    }
+
+    char[] listImpacts() {
+        char[] impacts = new char[impactCount];
+        for (int index = 0; index < impactCount; index++) {
+            impacts[index] = getImpact(index);
+        }
+        return impacts;
+    }
+
+    private char getImpact(int impactIndex) {
+        return Bytes.getChar(page, impactsOffset + impactIndex * Character.BYTES);
+    }
+
+    /** Returns the impact of the chunk with {@code ordinal}, which is not before the page, or 0 if it lacks the term. */
+    char findImpact(int ordinal) {
+        int bucket = (ordinal - firstOrdinal) >>> lowBitCount;
+        if (bucket >= bucketCount) {
+            return 0;
+        }
+        int start = getBucketStart(bucket);
+        int count = getBucketStart(bucket + 1) - start;
+        if (count == 0) {
+            return 0;
+        }
+        int lowMask = (1 << lowBitCount) - 1;
+        int lowBits = ordinal & lowMask;
+        for (; count > 1; count -= count / 2) {
+            start += (getPosting(start + count / 2) & lowMask) <= lowBits ? count / 2 : 0;
+        }
+        int posting = getPosting(start);
+        return (posting & lowMask) == lowBits ? getImpact(posting >>> lowBitCount) : 0;
+    }
+
+    /** Adds the postings of the window at {@code windowStart}, which is not before the page. {@code scores} are those of the impacts. */
+    void addScores(int windowStart, int[] scores, ScoreWindow window) {
+        int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
+        int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
+        int lowMask = (1 << lowBitCount) - 1;
+        for (int bucket = firstBucket; bucket < endBucket; bucket++) {
+            int highBits = (bucket - firstBucket) << lowBitCount;
+            for (int index = getBucketStart(bucket), end = getBucketStart(bucket + 1); index < end; index++) {
+                int posting = getPosting(index);
+                window.addScore(highBits | (posting & lowMask), scores[posting >>> lowBitCount]);
+            }
+        }
+    }
+
+    void readPostings(Postings postings) {
+        postings.count = getBucketStart(bucketCount);
+        postings.ensureCapacity(postings.count);
+        int lowMask = (1 << lowBitCount) - 1;
+        for (int bucket = 0, index = 0; bucket < bucketCount; bucket++) {
+            for (int end = getBucketStart(bucket + 1); index < end; index++) {
+                int posting = getPosting(index);
+                postings.ordinals[index] = firstOrdinal + (bucket << lowBitCount | (posting & lowMask));
+                postings.impacts[index] = getImpact(posting >>> lowBitCount);
+            }
+        }
+    }
+
+    private int getBucketStart(int bucket) {
+        return Bytes.getChar(page, bucketsOffset + bucket * Character.BYTES);
+    }
+
+    private int getPosting(int index) {
+        return (int) Bytes.getBits(page, index * postingBits) & ((1 << postingBits) - 1);
+    }
+
+    /** Builds list pages, one at a time. */
+    static final class Builder {
+        private final BitWriter writer = new BitWriter();
+        private final CharArrayList impacts = new CharArrayList();
+        /** For each impact of the current page, its index in {@link #impacts} plus 1. */
+        private final char[] impactNumbers = new char[Character.MAX_VALUE + 1];
+
+        /** Returns the size of the page in bytes. */
+        int writePage(Postings postings, RunOutput output) {
+            for (int index = 0; index < postings.count; index++) {
+                if (impactNumbers[postings.impacts[index]] == 0) {
+                    impacts.add(postings.impacts[index]);
+                    impactNumbers[postings.impacts[index]] = (char) impacts.size();
+                }
+            }
+            int firstOrdinal = getWindowStart(postings.ordinals[0]);
+            int span = postings.ordinals[postings.count - 1] - firstOrdinal + 1;
+            int lowBitCount =
+                    Math.min(WINDOW_BITS, Bytes.countBits((long) MIN_BUCKET_POSTING_COUNT * span / postings.count));
+            int postingBits = lowBitCount + Bytes.countBits(impacts.size() - 1);
+            for (int index = 0; index < postings.count; index++) {
+                long impactIndex = impactNumbers[postings.impacts[index]] - 1L;
+                writer.writeBits(
+                        impactIndex << lowBitCount | (postings.ordinals[index] & ((1 << lowBitCount) - 1)),
+                        postingBits);
+            }
+            writer.alignToByte();
+            int bucketCount = Math.ceilDiv(span, 1 << lowBitCount);
+            for (int bucket = 0, index = 0; bucket <= bucketCount; bucket++) {
+                while (index < postings.count && (postings.ordinals[index] - firstOrdinal) >>> lowBitCount < bucket) {
+                    index++;
+                }
+                writer.writeBits(index, Character.SIZE);
+            }
+            for (int index = 0; index < impacts.size(); index++) {
+                writer.writeBits(impacts.getChar(index), Character.SIZE);
+                impactNumbers[impacts.getChar(index)] = 0;
+            }
+            writer.writeInt(bucketCount);
+            writer.writeBits(impacts.size(), Character.SIZE);
+            writer.writeBits(lowBitCount, Character.SIZE);
+            impacts.clear();
+            return writer.flushWithChecksum(output);
+        }
+    }
+}

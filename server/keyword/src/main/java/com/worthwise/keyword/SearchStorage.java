@@ -1,0 +1,29 @@
+package com.worthwise.keyword;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/** What a {@link TermSearch} needs from the store. Any method can throw an exception to abort the search. */
+public interface SearchStorage {
+    /** A page of the run of a source. The pages of a run do not overlap, so {@code offset} identifies one. */
+    record PageRange(int sourceIndex, long offset, int sizeBytes) {}
+
+    /**
+     * Reads distinct {@code ranges}, of which there is at least one, as one batch. The results must have passed
+     * {@link TermRun#isIntact} or another checksum, and stay valid until the next call.
+     */
+    List<ByteBuffer> readPages(List<PageRange> ranges);
+
+    /**
+     * Returns the indexes of those {@code chunks} that are live, pass the filter and are not excluded. Each is a source index in the
+     * high 32 bits and an ordinal in the low ones, and they ascend.
+     */
+    BitSet selectChunks(long[] chunks);
+
+    /**
+     * Returns the ordinals of a source that {@link #selectChunks} would select, or more of them: the results are checked with that
+     * too. A search calls it only after many rejections.
+     */
+    BitSet selectAllChunks(int sourceIndex);
+}

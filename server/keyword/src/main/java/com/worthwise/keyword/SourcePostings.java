@@ -1,0 +1,216 @@
+package com.worthwise.keyword;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The lists of a search's terms in one source. It reads their pages in slices of the ordinals, which bounds the memory. */
+final class SourcePostings {
+    private static final int MAX_SLICE_BYTES = 16 << 20;
+    /** A lookup of one chunk in a list costs as much as a scan of this many postings. */
+    private static final int LOOKUP_COST = 24;
+
+    final int sourceIndex;
+    final int chunkCount;
+    final int firstChunkNumber;
+
+    private final SearchStorage storage;
+    /** By term index. An element is null if no chunk has the term. */
+    private final @Nullable TermList[] lists;
+
+    private final @Nullable BitSet deadChunks;
+    /** If it is not null, other chunks are no matches. */
+    private @Nullable BitSet allowedChunks;
+
+    private interface SliceVisitor {
+        void visitSlice(int startOrdinal, int endOrdinal);
+    }
+
+    private interface ImpactVisitor {
+        /** {@code impacts} is valid from {@code start} to {@code end}. */
+        void visitImpacts(int termIndex, char[] impacts, int start, int end);
+    }
+
+    SourcePostings(int sourceIndex, ChunkSource source, int firstChunkNumber, int termCount, SearchStorage storage) {
+        this.sourceIndex = sourceIndex;
+        this.firstChunkNumber = firstChunkNumber;
+        this.storage = storage;
+        chunkCount = source.getChunkCount();
+        lists = new TermList[termCount];
+        deadChunks = source instanceof ChunkSource.Run run ? run.deadChunks() : null;
+    }
+
+    void setList(int termIndex, TermList list) {
+        lists[termIndex] = list.getPostingCount() == 0 ? null : list;
+    }
+
+    int getPostingCount(int termIndex) {
+        TermList list = lists[termIndex];
+        return list == null ? 0 : list.getPostingCount();
+    }
+
+    int countAllowedChunks() {
+        return allowedChunks == null ? chunkCount : allowedChunks.cardinality();
+    }
+
+    /** Allows only chunks that the storage can select. */
+    void restrictToSelectedChunks() {
+        if (countAllowedChunks() > 0) {
+            BitSet selected = (BitSet) storage.selectAllChunks(sourceIndex).clone();
+            if (allowedChunks != null) {
+                selected.and(allowedChunks);
+            }
+            allowedChunks = selected;
+        }
+    }
+
+    /** Allows only chunks with all of {@code termIndexes}, which is not empty. */
+    void restrictToChunksWith(int[] termIndexes) {
+        int[] rarestFirst = IntStream.of(termIndexes)
+                .boxed()
+                .sorted(Comparator.comparingInt(this::getPostingCount))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        BitSet matches = new BitSet();
+        TermList rarestList = lists[rarestFirst[0]];
+        if (rarestList != null) {
+            visitSlices(new int[] {rarestFirst[0]}, (_, _) -> true, (_, _) -> rarestList.markChunks(matches));
+        }
+        for (int index = 1; index < rarestFirst.length && !matches.isEmpty(); index++) {
+            int[] ordinals = matches.stream().toArray();
+            findImpacts(new int[] {rarestFirst[index]}, ordinals, (_, impacts, start, end) -> {
+                for (int match = start; match < end; match++) {
+                    matches.set(ordinals[match], impacts[match] != 0);
+                }
+            });
+        }
+        allowedChunks = matches;
+    }
+
+    /**
+     * Offers {@code pool} the allowed chunks that have any of {@code termIndexes}, with the sum of those terms' scores. With
+     * {@code includesAllAllowed}, the other allowed chunks match too, and every sum is 1 higher.
+     */
+    void collectChunks(int[] termIndexes, TermWeights weights, boolean includesAllAllowed, ChunkPool pool) {
+        long postingCount = 0;
+        for (int termIndex : termIndexes) {
+            postingCount += getPostingCount(termIndex);
+        }
+        BitSet allowed = allowedChunks;
+        if (allowed != null
+                && (includesAllAllowed
+                        || (long) allowed.cardinality() * termIndexes.length * LOOKUP_COST < postingCount)) {
+            int[] ordinals = allowed.stream().filter(this::isAllowed).toArray();
+            int[] scores = computeScores(termIndexes, weights, ordinals);
+            for (int index = 0; index < ordinals.length; index++) {
+                int score = scores[index] + (includesAllAllowed ? 1 : 0);
+                if (score > pool.getThreshold()) {
+                    pool.offerChunk(score, firstChunkNumber + ordinals[index]);
+                    pool.updateThreshold();
+                }
+            }
+        } else if (postingCount > 0) {
+            scanWindows(termIndexes, weights, pool);
+        }
+    }
+
+    /** Returns the sum of the scores of {@code termIndexes} for each of the ascending {@code ordinals}. */
+    int[] computeScores(int[] termIndexes, TermWeights weights, int[] ordinals) {
+        int[] scores = new int[ordinals.length];
+        findImpacts(termIndexes, ordinals, (termIndex, impacts, start, end) -> {
+            for (int index = start; index < end; index++) {
+                scores[index] += impacts[index] == 0 ? 0 : weights.computeScore(termIndex, impacts[index]);
+            }
+        });
+        return scores;
+    }
+
+    private boolean isAllowed(int ordinal) {
+        return (allowedChunks == null || allowedChunks.get(ordinal))
+                && (deadChunks == null || !deadChunks.get(ordinal));
+    }
+
+    private void scanWindows(int[] termIndexes, TermWeights weights, ChunkPool pool) {
+        List<TermList> scannedLists = new ArrayList<>(termIndexes.length);
+        for (int termIndex : termIndexes) {
+            TermList list = lists[termIndex];
+            if (list != null) {
+                list.startScan(weights, termIndex);
+                scannedLists.add(list);
+            }
+        }
+        ScoreWindow window = new ScoreWindow(chunkCount);
+        IntPredicate allowed = this::isAllowed;
+        visitSlices(termIndexes, (_, _) -> true, (startOrdinal, endOrdinal) -> {
+            for (int windowStart = startOrdinal; windowStart < endOrdinal; windowStart += ListPage.WINDOW_SIZE) {
+                window.startWindow(pool.getThreshold());
+                for (TermList list : scannedLists) {
+                    list.addScores(windowStart, window);
+                }
+                window.offerChunks(windowStart, allowed, firstChunkNumber, pool);
+            }
+        });
+    }
+
+    /** Omits the terms that no chunk has. */
+    private void findImpacts(int[] termIndexes, int[] ordinals, ImpactVisitor visitor) {
+        char[] impacts = new char[ordinals.length];
+        visitSlices(
+                termIndexes,
+                (start, end) -> countBelow(ordinals, start) < countBelow(ordinals, end),
+                (startOrdinal, endOrdinal) -> {
+                    int start = countBelow(ordinals, startOrdinal);
+                    int end = countBelow(ordinals, endOrdinal);
+                    for (int termIndex : termIndexes) {
+                        TermList list = lists[termIndex];
+                        if (list != null) {
+                            list.findImpacts(ordinals, start, end, impacts);
+                            visitor.visitImpacts(termIndex, impacts, start, end);
+                        }
+                    }
+                });
+    }
+
+    /** Visits each slice while those pages of {@code termIndexes} are loaded whose part in the slice is {@code needed}. */
+    private void visitSlices(int[] termIndexes, TermList.RangePredicate needed, SliceVisitor visitor) {
+        List<TermList.Paged> pagedLists = new ArrayList<>();
+        long sizeBytes = 0;
+        for (int termIndex : termIndexes) {
+            if (lists[termIndex] instanceof TermList.Paged list) {
+                pagedLists.add(list);
+                sizeBytes += list.getSizeBytes();
+            }
+        }
+        int windowCount = Math.ceilDiv(chunkCount, ListPage.WINDOW_SIZE);
+        long sliceSize = Math.ceilDiv(windowCount, 1 + sizeBytes / MAX_SLICE_BYTES) * ListPage.WINDOW_SIZE;
+        for (long sliceStart = 0; sliceStart < chunkCount; sliceStart += sliceSize) {
+            int startOrdinal = (int) sliceStart;
+            int endOrdinal = (int) Math.min(chunkCount, sliceStart + sliceSize);
+            loadPages(
+                    pagedLists,
+                    (start, end) -> start < endOrdinal
+                            && end > startOrdinal
+                            && needed.testRange(Math.max(start, startOrdinal), Math.min(end, endOrdinal)));
+            visitor.visitSlice(startOrdinal, endOrdinal);
+            pagedLists.forEach(TermList.Paged::releasePages);
+        }
+    }
+
+    private void loadPages(List<TermList.Paged> pagedLists, TermList.RangePredicate needed) {
+        PageBatch batch = new PageBatch(storage);
+        for (TermList.Paged list : pagedLists) {
+            list.requestPages(needed, sourceIndex, batch);
+        }
+        batch.readPages();
+    }
+
+    private static int countBelow(int[] ordinals, int endOrdinal) {
+        int found = Arrays.binarySearch(ordinals, endOrdinal);
+        return found < 0 ? -found - 1 : found;
+    }
+}

@@ -1,0 +1,176 @@
+package com.worthwise.keyword;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The postings of one term in one source, for one search. A method needs the pages of its ordinals to be loaded. */
+sealed interface TermList {
+    int getPostingCount();
+
+    /** Sets the bit of each posting's ordinal, as far as the pages are loaded. */
+    void markChunks(BitSet chunks);
+
+    /** Starts a scan from the first window. */
+    void startScan(TermWeights weights, int termIndex);
+
+    /** Adds the postings of the next window of the scan. */
+    void addScores(int windowStart, ScoreWindow window);
+
+    /** Sets each of {@code impacts} from {@code start} to {@code end} to that of the ascending {@code ordinals}, or to 0. */
+    void findImpacts(int[] ordinals, int start, int end, char[] impacts);
+
+    /** Postings of a {@link TermPage} or a buffer, which need no further page. */
+    final class Decoded implements TermList {
+        private final Postings postings;
+        private int[] scores = {};
+        private int nextIndex;
+
+        Decoded(Postings postings) {
+            this.postings = postings;
+        }
+
+        @Override
+        public int getPostingCount() {
+            return postings.count;
+        }
+
+        @Override
+        public void markChunks(BitSet chunks) {
+            for (int index = 0; index < postings.count; index++) {
+                chunks.set(postings.ordinals[index]);
+            }
+        }
+
+        @Override
+        public void startScan(TermWeights weights, int termIndex) {
+            scores = weights.computeScores(termIndex, postings.impacts, postings.count);
+            nextIndex = 0;
+        }
+
+        @Override
+        public void addScores(int windowStart, ScoreWindow window) {
+            int index = nextIndex;
+            for (; index < postings.count && postings.ordinals[index] - windowStart < ListPage.WINDOW_SIZE; index++) {
+                window.addScore(postings.ordinals[index] - windowStart, scores[index]);
+            }
+            nextIndex = index;
+        }
+
+        @Override
+        public void findImpacts(int[] ordinals, int start, int end, char[] impacts) {
+            for (int index = start; index < end; index++) {
+                int found = Arrays.binarySearch(postings.ordinals, 0, postings.count, ordinals[index]);
+                impacts[index] = found < 0 ? 0 : postings.impacts[found];
+            }
+        }
+    }
+
+    /** Postings in consecutive {@link ListPage}s of a run. */
+    final class Paged implements TermList {
+        private final TermRun run;
+        private final int firstPageIndex;
+        /** One element more than there are pages. */
+        private final int[] firstOrdinals;
+
+        private final @Nullable ListPage[] pages;
+        private int postingCount;
+        private long sizeBytes;
+
+        private @Nullable TermWeights scannedWeights;
+        private int scannedTermIndex;
+        private int scannedPageIndex;
+        private int[] impactScores = {};
+
+        /** {@code lastPageIndex} is the term's last page in {@code run}. */
+        Paged(TermRun run, int lastPageIndex) {
+            this.run = run;
+            firstPageIndex = run.findPage(run.getFirstHash(lastPageIndex) - 1) + 1;
+            pages = new ListPage[lastPageIndex - firstPageIndex + 1];
+            firstOrdinals = new int[pages.length + 1];
+            for (int index = 0; index < pages.length; index++) {
+                firstOrdinals[index] = run.getFirstOrdinal(firstPageIndex + index);
+                postingCount += run.getPostingCount(firstPageIndex + index);
+                sizeBytes += run.getPageBytes(firstPageIndex + index);
+            }
+            firstOrdinals[pages.length] = run.getChunkCount();
+        }
+
+        @Override
+        public int getPostingCount() {
+            return postingCount;
+        }
+
+        long getSizeBytes() {
+            return sizeBytes;
+        }
+
+        /** Adds the pages to {@code batch} whose range of ordinals is {@code needed}. */
+        void requestPages(RangePredicate needed, int sourceIndex, PageBatch batch) {
+            for (int index = 0; index < pages.length; index++) {
+                int pageIndex = index;
+                if (needed.testRange(firstOrdinals[index], firstOrdinals[index + 1])) {
+                    batch.requestPage(
+                            sourceIndex,
+                            run,
+                            firstPageIndex + index,
+                            bytes -> pages[pageIndex] = new ListPage(bytes, firstOrdinals[pageIndex]));
+                }
+            }
+        }
+
+        void releasePages() {
+            Arrays.fill(pages, null);
+        }
+
+        @Override
+        public void markChunks(BitSet chunks) {
+            Postings postings = new Postings(0);
+            for (ListPage page : pages) {
+                if (page != null) {
+                    page.readPostings(postings);
+                    new Decoded(postings).markChunks(chunks);
+                }
+            }
+        }
+
+        @Override
+        public void startScan(TermWeights weights, int termIndex) {
+            scannedWeights = weights;
+            scannedTermIndex = termIndex;
+            scannedPageIndex = -1;
+        }
+
+        @Override
+        public void addScores(int windowStart, ScoreWindow window) {
+            if (firstOrdinals[scannedPageIndex + 1] <= windowStart) {
+                char[] impacts = getPage(++scannedPageIndex).listImpacts();
+                impactScores =
+                        Objects.requireNonNull(scannedWeights).computeScores(scannedTermIndex, impacts, impacts.length);
+            }
+            if (scannedPageIndex >= 0) {
+                getPage(scannedPageIndex).addScores(windowStart, impactScores, window);
+            }
+        }
+
+        @Override
+        public void findImpacts(int[] ordinals, int start, int end, char[] impacts) {
+            int pageIndex = -1;
+            for (int index = start; index < end; index++) {
+                while (firstOrdinals[pageIndex + 1] <= ordinals[index]) {
+                    pageIndex++;
+                }
+                impacts[index] = pageIndex < 0 ? 0 : getPage(pageIndex).findImpact(ordinals[index]);
+            }
+        }
+
+        private ListPage getPage(int pageIndex) {
+            return Objects.requireNonNull(pages[pageIndex]);
+        }
+    }
+
+    interface RangePredicate {
+        boolean testRange(int startOrdinal, int endOrdinal);
+    }
+}
