@@ -1,5 +1,7 @@
 package com.worthwise.system.api;
 
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -24,8 +26,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.assertj.core.util.introspection.FieldSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.LogService;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.WriteOperation;
 
 /** Damages a flushed row on every log replica after a crash, and in some tests also an entry of every write-ahead log. */
 class DamagedRowReplaySimulationTest {
@@ -43,6 +55,15 @@ class DamagedRowReplaySimulationTest {
     private final TestWorkspace otherWorkspace = new TestWorkspace(api.client, "other");
     private final List<String> logNodes = cluster.listNodes("log");
     private long lastVersion;
+
+    private enum ReplayBlocker {
+        /** An entry before the damaged one replaces the damaged row. */
+        DAMAGED_ENTRY,
+        /** The recovery itself reads the damaged row. */
+        DAMAGED_ENTRY_AND_ROW,
+        /** An entry of format version 3 needs the damaged row. */
+        LEGACY_ENTRY
+    }
 
     @Test
     void patchOfALargeRowIsReplayed() {
@@ -131,12 +152,11 @@ class DamagedRowReplaySimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void damagedEntryWaitsForARecoveryThatReusesNoVersion(boolean crashesAfterRecovery) {
+    @CsvSource({"DAMAGED_ENTRY, false", "DAMAGED_ENTRY, true", "DAMAGED_ENTRY_AND_ROW, false", "DAMAGED_ENTRY_AND_ROW, true", "LEGACY_ENTRY, false", "LEGACY_ENTRY, true"})
+    void blockedReplayWaitsForARecoveryThatReusesNoVersion(ReplayBlocker blocker, boolean crashesAfterRecovery) {
         putAndFlushPage(MANY_READERS);
-        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
         long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
-        putLostPage();
+        appendBlockingEntry(blocker);
         patchWithSourceVersion();
 
         crashWithDamagedPage();
@@ -182,23 +202,23 @@ class DamagedRowReplaySimulationTest {
     }
 
     /** Each case takes every sixth disk operation, so that they run concurrently. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @CartesianTest
     @Execution(ExecutionMode.CONCURRENT)
-    void recoveryRepeatedAfterACrashAtAnyDiskOperationAppliesEachCommandOnce(int firstOperationCount) {
+    void recoveryRepeatedAfterACrashAtAnyDiskOperationAppliesEachCommandOnce(
+            @CartesianTest.Enum(names = {"DAMAGED_ENTRY", "LEGACY_ENTRY"}) ReplayBlocker blocker,
+            @CartesianTest.Values(ints = {1, 2, 3, 4, 5, 6}) int firstOperationCount) {
         int operationCount = firstOperationCount;
-        while (new DamagedRowReplaySimulationTest().recoverWithCrash(operationCount)) {
+        while (new DamagedRowReplaySimulationTest().recoverWithCrash(blocker, operationCount)) {
             operationCount += 6;
         }
         assertThat(operationCount).isGreaterThan(firstOperationCount);
     }
 
     /** Returns false if the recovery finished before any log node reached its {@code operationCount}-th disk operation. */
-    private boolean recoverWithCrash(int operationCount) {
+    private boolean recoverWithCrash(ReplayBlocker blocker, int operationCount) {
         putAndFlushPage(MANY_READERS);
-        workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
         long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
-        putLostPage();
+        appendBlockingEntry(blocker);
         patchWithSourceVersion();
         crashWithDamagedPage();
 
@@ -233,7 +253,7 @@ class DamagedRowReplaySimulationTest {
                 logNodes.getFirst(),
                 LogMethods.FORCE_RECOVERY,
                 ForceRecoveryRequest.newBuilder()
-                        .setPartitionId(Long.parseLong(findDatabasePath().replaceAll("\\D", "")))
+                        .setPartitionId(findPartitionId())
                         .build());
     }
 
@@ -317,6 +337,48 @@ class DamagedRowReplaySimulationTest {
             damageLostPageEntry(node);
         }
         startLogNodes();
+    }
+
+    private void appendBlockingEntry(ReplayBlocker blocker) {
+        switch (blocker) {
+            case DAMAGED_ENTRY -> {
+                workspace.patchDocument("page", Map.of("title", "other title")).requireSuccess();
+                putLostPage();
+            }
+            case DAMAGED_ENTRY_AND_ROW -> putLostPage();
+            case LEGACY_ENTRY -> proposeLegacyStalePatch();
+        }
+    }
+
+    /** No request creates such an entry, so it is proposed directly to the partition's Raft group. */
+    private void proposeLegacyStalePatch() {
+        WriteOperation patch = WriteOperation.newBuilder()
+                .setKey(Keys.createDocumentKey(Keys.createWorkspaceKey(workspace.id()), "page"))
+                .setSourceVersion(4)
+                .setPatch(PatchDocument.newBuilder().setTitle("old title"))
+                .build();
+        LogCommand command = LogCommand.newBuilder()
+                .setOrdersFields(true)
+                .setTracksLostSources(true)
+                .addOperations(patch.toByteString())
+                .build();
+        List<CompletableFuture<Boolean>> proposals = logNodes.stream()
+                .map(node -> getRaftGroup(node).proposeCommand(command.toByteString(), Boolean.class))
+                .toList();
+        cluster.waitFor(Duration.ofSeconds(1));
+        assertThat(proposals).extracting(Future::state).containsOnlyOnce(Future.State.SUCCESS);
+    }
+
+    private RaftGroup getRaftGroup(String node) {
+        FieldSupport fields = FieldSupport.extraction();
+        List<?> services = fields.fieldValue("services", List.class, cluster.getNode(node));
+        LogService log = services.stream().filter(LogService.class::isInstance).map(LogService.class::cast).findFirst().orElseThrow();
+        Object replica = ReflectionSupport.invokeMethod(ReflectionSupport.findMethod(LogService.class, "getReplica", long.class).orElseThrow(), log, findPartitionId());
+        return fields.fieldValue("group", RaftGroup.class, replica);
+    }
+
+    private long findPartitionId() {
+        return Long.parseLong(findDatabasePath().replaceAll("\\D", ""));
     }
 
     /** {@link #crashWithDamagedPage} damages the entry of this write. */
