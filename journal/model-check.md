@@ -18,8 +18,11 @@ Queries are as short as the reference text, so a gateway adds it only 250 ms aft
 cannot be: before the first record of an upgraded cluster, while a server refuses the reference text, and each hour, against a caching proxy.
 
 The threshold of 0.97 is a judgement. Tests pass with noise that lowers the similarity to 0.98; no GPU server's noise was measured. A fine-tuned model
-above the threshold passes. In an upgraded cluster, a node without vectors can record the model before the others have compared theirs; the hourly check
-then reports a wrong one, but nothing replaces the record.
+above the threshold passes. 
+
+In an upgraded cluster, a node without vectors at first recorded the model before the others had compared theirs. A wrong model then stayed on record, and the right
+one was refused. Such a node now asks the other vector nodes for stored chunks, and records a model without a comparison only after a replica of every shard has answered that it has none.
+Letting the controller judge by the replicas' chunk counts was rejected: a shard with only provisional vectors has chunks but no evidence, and would stop embedding for good.
 
 ## Truncation
 

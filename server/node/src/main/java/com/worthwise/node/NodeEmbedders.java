@@ -37,7 +37,7 @@ final class NodeEmbedders implements ControllerLink.Participant {
         VectorStoreFactory store =
                 new VectorStoreFactory(context, new DataSkippingEmbedder(new TruncationCheckingEmbedder(embedder)));
         store.refuseTextQueriesWhile(embedder::findStoredMismatch);
-        embedder.setSampleSource(store::readSamples);
+        embedder.setSampleSource(store.getSampleSource());
         return store;
     }
 

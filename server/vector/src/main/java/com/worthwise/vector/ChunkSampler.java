@@ -1,5 +1,8 @@
 package com.worthwise.vector;
 
+import com.worthwise.vector.message.ReadSamplesResponse;
+import com.worthwise.vector.message.SampledChunk;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.check.StoredSample;
 import com.worthwise.index.VectorCodec;
@@ -37,18 +40,16 @@ final class ChunkSampler {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private final ReplicaHandle replica;
-    private final VectorCodec codec;
 
-    ChunkSampler(ReplicaHandle replica, VectorCodec codec) {
+    ChunkSampler(ReplicaHandle replica) {
         this.replica = replica;
-        this.codec = codec;
     }
 
     /**
      * Blocks on the disk. Returns no sample if the replica has no vector. The shortest text is first, because it is the
      * least likely to have been embedded in parts.
      */
-    CompletableFuture<List<StoredSample>> readSamples(long seed) {
+    CompletableFuture<ReadSamplesResponse> readSamples(long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         Map<ChunkHash, ByteString> codesByHash = new HashMap<>();
         Set<ByteString> documentKeys = new LinkedHashSet<>();
@@ -73,7 +74,7 @@ final class ChunkSampler {
             }
         }
         if (documentKeys.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(createResponse(List.of()));
         }
         FetchDocumentsRequest request = FetchDocumentsRequest.newBuilder()
                 .setPartitionId(replica.getRoute().getPartitionId())
@@ -84,11 +85,19 @@ final class ChunkSampler {
         return replica.getRoute()
                 .getClient()
                 .callAnyReplica(LogMethods.FETCH_DOCUMENTS, request, ATTEMPT_TIMEOUT, TIMEOUT)
-                .thenApply(response -> extractSamples(response.getDocumentsList(), codesByHash));
+                .thenApply(response -> createResponse(extractSamples(response.getDocumentsList(), codesByHash)));
     }
 
-    private List<StoredSample> extractSamples(List<Change> documents, Map<ChunkHash, ByteString> codesByHash) {
-        List<StoredSample> samples = new ArrayList<>();
+    private ReadSamplesResponse createResponse(List<SampledChunk> samples) {
+        ReadSamplesResponse.Builder response = ReadSamplesResponse.newBuilder().addAllChunks(samples);
+        if (samples.isEmpty()) {
+            response.addEmptyShardIds(replica.getShard().getShardId());
+        }
+        return response.build();
+    }
+
+    private List<SampledChunk> extractSamples(List<Change> documents, Map<ChunkHash, ByteString> codesByHash) {
+        List<SampledChunk> samples = new ArrayList<>();
         for (Change document : documents) {
             if (document.getKind() != Change.Kind.DOCUMENT) {
                 continue;
@@ -98,9 +107,7 @@ final class ChunkSampler {
             for (int index = 0; index < chunks.getChunkCount(); index++) {
                 ByteString code = text.canReadChunk(index) ? codesByHash.remove(chunks.getHash(index)) : null;
                 if (code != null) {
-                    samples.add(new StoredSample(
-                            ByteString.copyFrom(text.readChunk(index)),
-                            vector -> codec.prepareQuery(vector).scoreCode(code.toByteArray(), 0, code.size())));
+                    samples.add(SampledChunk.newBuilder().setText(ByteString.copyFrom(text.readChunk(index))).setCode(code).build());
                 }
             }
         }
@@ -110,8 +117,8 @@ final class ChunkSampler {
                     "the log no longer has the sampled chunks: replicaId=" + replica.getReplicaId());
         }
         // Releases differ in whether they embed encoded data.
-        samples.removeIf(sample -> !EncodedData.removeData(sample.text()).equals(sample.text()));
-        samples.sort(Comparator.comparingInt(sample -> sample.text().size()));
+        samples.removeIf(sample -> !EncodedData.removeData(sample.getText()).equals(sample.getText()));
+        samples.sort(Comparator.comparingInt(sample -> sample.getText().size()));
         return samples;
     }
 }

@@ -109,7 +109,7 @@ final class VectorStore implements Store, VectorSink {
     }
 
     ChunkSampler createSampler() {
-        return new ChunkSampler(replica, embedding.codec());
+        return new ChunkSampler(replica);
     }
 
     VectorBackup getBackup() {

@@ -88,6 +88,7 @@ public final class VectorStoreFactory implements StoreFactory {
     private final SearchContext search;
     private final ExtentContext extents;
     private final OpenStores openStores;
+    private final ModelSamples samples;
     private volatile @Nullable ReadAdmission admission;
     private volatile Supplier<@Nullable String> modelMismatch = () -> null;
 
@@ -145,6 +146,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 metrics);
         governor.addListener(extents::evictExcessSections);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
+        samples = new ModelSamples(embedding, openStores);
     }
 
     /** Switches this process to the SIMD kernels once they are compiled. It blocks for seconds, and needs a real clock. */
@@ -194,6 +196,7 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         this.admission = admission;
+        samples.registerHandler(admission);
         transport.registerHandler(
                 PeerIndexes.GET_CODEBOOK,
                 request -> admission.submitPeerRead(
@@ -261,23 +264,8 @@ public final class VectorStoreFactory implements StoreFactory {
         modelMismatch = cause;
     }
 
-    /** Implements {@link StoredSample.Source} with a random replica that has vectors. */
-    public CompletableFuture<List<StoredSample>> readSamples() {
-        long seed = environment.getClock().getMonotonicNanos();
-        List<Long> replicaIds = openStores.listReplicaIds();
-        Collections.shuffle(replicaIds, new SplittableRandom(seed));
-        CompletableFuture<List<StoredSample>> result = CompletableFuture.completedFuture(List.of());
-        for (long replicaId : replicaIds) {
-            result = result.thenCompose(samples -> samples.isEmpty()
-                    ? Objects.requireNonNull(admission)
-                            .submitPeerRead(
-                                    VectorStore.class,
-                                    replicaId,
-                                    store -> store.createSampler().readSamples(seed))
-                            .thenCompose(Function.identity())
-                    : CompletableFuture.completedFuture(samples));
-        }
-        return result;
+    public StoredSample.Source getSampleSource() {
+        return samples;
     }
 
     private void validateSearch(SearchVectorsRequest request) {

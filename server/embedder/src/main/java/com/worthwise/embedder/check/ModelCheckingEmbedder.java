@@ -264,10 +264,10 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         });
     }
 
-    /** Vectors that are older than any record must come from this model, or it is not recorded. */
+    /** Vectors that are older than any record, on any node, must come from this model, or it is not recorded. */
     private CompletableFuture<?> recordModel(EmbeddingResponse reference) {
         return sampleSource
-                .readSamples()
+                .readClusterSamples()
                 .thenCompose(samples -> samples.isEmpty()
                         ? CompletableFuture.<@Nullable Void>completedFuture(null)
                         : registry.refreshRecord()
@@ -280,7 +280,7 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
 
     private CompletableFuture<@Nullable Void> checkWithoutReference(String servedModel) {
         mode = ReferenceMode.REFUSED;
-        return sampleSource.readSamples().thenCompose(samples -> {
+        return readEvidence().thenCompose(samples -> {
             if (!samples.isEmpty() && !decidedByName) {
                 return verifier.compareSamples(samples);
             }
@@ -343,7 +343,12 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
             return CompletableFuture.completedFuture(true);
         }
         lastStoredCheckMillis = getNowMillis();
-        return sampleSource.readSamples().thenCompose(verifier::compareSamples);
+        return readEvidence().thenCompose(verifier::compareSamples);
+    }
+
+    /** Without a record, a node that has no vector can only compare the embedder with those of other nodes. */
+    private CompletableFuture<List<StoredSample>> readEvidence() {
+        return registry.findRecord() == null ? sampleSource.readClusterSamples() : sampleSource.readSamples();
     }
 
     private long getNowMillis() {

@@ -13,5 +13,10 @@ public record StoredSample(ByteString text, ToDoubleFunction<float[]> scorer) {
 
         /** Returns a few random chunks, or none if the node has no vector. Fails if their texts are unavailable. */
         CompletableFuture<List<StoredSample>> readSamples();
+
+        /** The same for all nodes. Returns no chunk only if every shard has answered that it has none. */
+        default CompletableFuture<List<StoredSample>> readClusterSamples() {
+            return readSamples();
+        }
     }
 }

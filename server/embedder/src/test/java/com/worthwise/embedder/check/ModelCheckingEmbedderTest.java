@@ -166,16 +166,28 @@ class ModelCheckingEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("A node without vectors records the model without asking the nodes that have some")
     void acceptsTheModelOfAnEarlierReleaseAfterANodeWithoutVectorsSawAnother() {
         server.rotation = () -> 1;
-        ModelCheckingEmbedder embedder = recordModel();
-        // A shard with the earlier release's vectors moves to the node.
-        addStoredChunk(embedder);
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        embedder.setSampleSource(new StoredSample.Source() {
+            @Override
+            public CompletableFuture<List<StoredSample>> readSamples() {
+                return CompletableFuture.completedFuture(List.of());
+            }
+
+            @Override
+            public CompletableFuture<List<StoredSample>> readClusterSamples() {
+                return CompletableFuture.completedFuture(List.of(createSample()));
+            }
+        });
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isEqualTo(MODEL_MISMATCH);
+        server.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(embedder.findMismatch()).contains("a stored chunk");
+        assertThat(server.controllerRecord).isNull();
 
         server.rotation = () -> 0;
-        server.simulation.runFor(Duration.ofHours(2));
-
+        server.simulation.runFor(Duration.ofSeconds(3));
         assertThat(server.findFailureKind(embedder, TEXT)).isNull();
     }
 
@@ -202,13 +214,16 @@ class ModelCheckingEmbedderTest {
     }
 
     private static void addStoredChunk(ModelCheckingEmbedder embedder) {
+        embedder.setSampleSource(() -> CompletableFuture.completedFuture(List.of(createSample())));
+    }
+
+    private static StoredSample createSample() {
         float[] stored = computeVector("stored chunk");
-        StoredSample sample = new StoredSample(
+        return new StoredSample(
                 ByteString.copyFromUtf8("stored chunk"),
                 vector -> IntStream.range(0, stored.length)
                         .mapToDouble(index -> stored[index] * vector[index])
                         .sum());
-        embedder.setSampleSource(() -> CompletableFuture.completedFuture(List.of(sample)));
     }
 
     private static float[] computeVector(String text) {

@@ -69,11 +69,7 @@ public final class PullServer {
 
     /** Thread-safe. */
     public CompletableFuture<PullVectorsResponse> handleRequest(PullVectorsRequest request) {
-        if (!request.getModelIdentity().equals(model.description())) {
-            throw new RpcException(
-                    RpcStatus.REJECTED,
-                    "the peer has " + model.description() + ", but the caller has " + request.getModelIdentity());
-        }
+        model.requireSameModel(request.getModelIdentity());
         // An owner with fewer recoveries would wait for an applied version that its log never reaches.
         // One with more would fence this replica for good, if an operator has abandoned its timeline.
         long epoch = replica.getShard().getEpoch();

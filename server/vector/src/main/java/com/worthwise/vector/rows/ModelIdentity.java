@@ -1,5 +1,8 @@
 package com.worthwise.vector.rows;
 
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -48,6 +51,14 @@ public record ModelIdentity(String description) {
             WriteBatch batch = new WriteBatch();
             batch.put(VectorTables.MODEL, KEY, value);
             database.write(batch);
+        }
+    }
+
+    /** Throws REJECTED unless {@code callerDescription}, which another node has sent, names this model. */
+    public void requireSameModel(String callerDescription) {
+        if (!callerDescription.equals(description)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED, "the peer has " + description + ", but the caller has " + callerDescription);
         }
     }
 }

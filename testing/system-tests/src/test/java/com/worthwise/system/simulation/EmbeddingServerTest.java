@@ -1,5 +1,10 @@
 package com.worthwise.system.simulation;
 
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import com.worthwise.runtime.http.HttpResponse;
+import com.worthwise.client.model.ClusterStatus;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,9 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EmbeddingServerTest {
     private static final int WORKSPACE_COUNT = 8;
 
-    private final SimulatedCluster cluster =
+    private SimulatedCluster cluster =
             new SimulatedCluster(1, SimulatedCluster.SEPARATE_ROLES, Map.of("embedder.dimensions", "768"));
-    private final ClusterOperator operator = cluster.getOperator();
+    private ClusterOperator operator = cluster.getOperator();
 
     @Test
     void changedModelStopsEmbeddingAndTextQueriesUntilItReturns() {
@@ -56,6 +61,42 @@ class EmbeddingServerTest {
                     .isGreaterThan(0.98);
         }
         assertThat(runVerification().isSucceeded()).isTrue();
+    }
+
+    /** Vectors without a record, as earlier releases left them, come from a server that refuses the reference text. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nodeWithoutVectorsRecordsNoOtherModelThanThatOfTheOlderVectors(boolean olderVectorsAreDown) {
+        cluster = new SimulatedCluster(
+                1,
+                "log=3,text=2,metadata=2,vector=4,gateway=2",
+                Map.of("embedder.dimensions", "768", "log.initial_partition_count", "2"));
+        operator = cluster.getOperator();
+        List<String> olderNodeNames = listVectorNodes("first");
+        String otherId = IntStream.range(0, 100)
+                .mapToObj(index -> "w" + index)
+                .filter(id -> Collections.disjoint(listVectorNodes(id), olderNodeNames))
+                .findFirst()
+                .orElseThrow();
+        transformInputs(input -> input.contains("ferries") ? null : input);
+        assertThat(getBestScore("first", "budget review", putPage("first", "budget review"))).isGreaterThan(0.98);
+        if (olderVectorsAreDown) {
+            cluster.stopNodes(olderNodeNames);
+        }
+
+        transformInputs(input -> new StringBuilder(input).reverse().toString());
+        long version = putPage(otherId, "holiday calendar");
+        cluster.waitFor(Duration.ofSeconds(10));
+        if (olderVectorsAreDown) {
+            olderNodeNames.forEach(cluster::startNode);
+        }
+        cluster.waitFor(Duration.ofSeconds(10));
+        assertThat(sendSearch("first", Map.of("query", "budget")).status()).isEqualTo(503);
+
+        transformInputs(UnaryOperator.identity());
+        cluster.waitFor(Duration.ofSeconds(10));
+        assertThat(getBestScore("first", "budget review", 0)).isGreaterThan(0.98);
+        assertThat(getBestScore(otherId, "holiday calendar", version)).isGreaterThan(0.98);
     }
 
     @ParameterizedTest
@@ -139,7 +180,7 @@ class EmbeddingServerTest {
         operator.waitUntilHealthy();
     }
 
-    /** The response's {@code model} stays the same. */
+    /** The response's {@code model} stays the same. A request fails with 400 if {@code transformation} returns null for an input. */
     private void transformInputs(UnaryOperator<String> transformation) {
         SimulatedNode server = cluster.getEmbedderNode();
         HttpHandler fake =
@@ -148,13 +189,25 @@ class EmbeddingServerTest {
             try {
                 ObjectNode body = (ObjectNode) Json.MAPPER.readTree(request.body());
                 JsonNode inputs = body.get("input");
-                inputs.valueStream().map(JsonNode::asText).map(transformation).forEach(body.putArray("input")::add);
+                List<String> texts = inputs.valueStream().map(JsonNode::asText).map(transformation).toList();
+                if (texts.contains(null)) {
+                    return CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]));
+                }
+                texts.forEach(body.putArray("input")::add);
                 return fake.handleRequest(new HttpRequest(
                         request.method(), request.uri(), request.headers(), Json.MAPPER.writeValueAsBytes(body)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    private List<String> listVectorNodes(String workspaceId) {
+        return operator.findStatus(workspaceId).orElseThrow().shards().stream()
+                .filter(shard -> shard.store().equals("vector"))
+                .flatMap(shard -> shard.replicas().stream())
+                .map(ClusterStatus.Replica::node)
+                .toList();
     }
 
     private Operation runVerification() {
