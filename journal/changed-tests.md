@@ -160,3 +160,9 @@ A second reader (a model) compared these with `bf7e083`.
 | `RecordedConditionsTest`, `ReplayCheckTest`, `SalvagedWritesTest` | The removed cases tested hints and predicted conditions, which are deleted. `WritePipelineTest`, `AlteredRowReplayTest` and `OutcomeSalvageTest` compare whole results or rows. A hint no longer repairs a row for an entry of an earlier release; the replica waits |
 | `ApplyCostTest`, `SourceOrderTest`, `WriteQueueTest` and the log's other tests | As strict. The bound on a new entry's size moved to `WritePipelineTest` |
 | `BackupTest`, `ListingApiTest`, `ImportFailureTest`, `InvalidRequestTest` | As strict: exact values under the new rules for source versions, refused readers and null attributes |
+
+## A status during a change of the controller's leader
+
+`AdminApiTest.listsNodesAndTheShardsOfOneWorkspace` failed once in a full run, seconds after its shared cluster had started: one log node was `unknown`,
+which a controller leader reports only in its first seconds, for a node without a heartbeat. The cause of that election was not traced. The test now reads
+the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions. It awaits a second reader.

@@ -1,11 +1,6 @@
 package com.worthwise.vector;
 
-import com.worthwise.vector.message.ReadSamplesResponse;
-import com.worthwise.vector.message.SampledChunk;
-
 import com.google.protobuf.ByteString;
-import com.worthwise.embedder.check.StoredSample;
-import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
@@ -17,6 +12,8 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.message.ReadSamplesResponse;
+import com.worthwise.vector.message.SampledChunk;
 import com.worthwise.vector.pending.RetryQueue;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
@@ -107,7 +104,10 @@ final class ChunkSampler {
             for (int index = 0; index < chunks.getChunkCount(); index++) {
                 ByteString code = text.canReadChunk(index) ? codesByHash.remove(chunks.getHash(index)) : null;
                 if (code != null) {
-                    samples.add(SampledChunk.newBuilder().setText(ByteString.copyFrom(text.readChunk(index))).setCode(code).build());
+                    samples.add(SampledChunk.newBuilder()
+                            .setText(ByteString.copyFrom(text.readChunk(index)))
+                            .setCode(code)
+                            .build());
                 }
             }
         }

@@ -88,8 +88,8 @@ final class ModelSamples implements StoredSample.Source {
                                     replicaId,
                                     store -> store.createSampler().readSamples(seed))
                             .thenCompose(Function.identity())
-                            .thenApply(next ->
-                                    response.toBuilder().mergeFrom(next).build())
+                            .thenApply(
+                                    next -> response.toBuilder().mergeFrom(next).build())
                     : CompletableFuture.completedFuture(response));
         }
         return result;

@@ -1,12 +1,11 @@
 package com.worthwise.vector.rows;
 
-import com.worthwise.runtime.rpc.RpcException;
-import com.worthwise.runtime.rpc.RpcStatus;
-
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

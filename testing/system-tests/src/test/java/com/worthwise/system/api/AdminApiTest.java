@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.launcher.ClusterFile;
+import com.worthwise.launcher.Polling;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.system.ClusterExtension;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +39,7 @@ class AdminApiTest {
 
     @Test
     void listsNodesAndTheShardsOfOneWorkspace() {
-        JsonNode status = client.sendRequest("GET", "/v1/admin/cluster").requireSuccess();
+        JsonNode status = readSettledStatus("");
         assertThat(status.path("nodes"))
                 .map(node -> node.path("name").asText())
                 .containsExactlyInAnyOrderElementsOf(
@@ -205,12 +209,21 @@ class AdminApiTest {
     }
 
     private List<JsonNode> listShards(String store) {
-        return client.sendRequest("GET", "/v1/admin/cluster?workspace_id=" + workspace.id())
-                .requireSuccess()
+        return readSettledStatus("?workspace_id=" + workspace.id())
                 .path("shards")
                 .valueStream()
                 .filter(shard -> shard.path("store").asText().equals(store))
                 .toList();
+    }
+
+    /** A new controller leader reports a node as "unknown", and its replicas as "starting", until their next report. */
+    private JsonNode readSettledStatus(String query) {
+        AtomicReference<JsonNode> status = new AtomicReference<>();
+        Polling.waitUntil(Duration.ofSeconds(5), () -> {
+            status.set(client.sendRequest("GET", "/v1/admin/cluster" + query).requireSuccess());
+            return Collections.disjoint(status.get().findValuesAsText("state"), List.of("unknown", "starting"));
+        });
+        return status.get();
     }
 
     private static HttpResponse fetchPath(String url, String path) {

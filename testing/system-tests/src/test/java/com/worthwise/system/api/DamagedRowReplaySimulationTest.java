@@ -1,14 +1,18 @@
 package com.worthwise.system.api;
 
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.client.model.Operation;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.LogService;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
@@ -20,24 +24,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.platform.commons.support.ReflectionSupport;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.assertj.core.util.introspection.FieldSupport;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import com.worthwise.consensus.RaftGroup;
-import com.worthwise.log.LogService;
-import com.worthwise.log.message.LogCommand;
-import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.PatchDocument;
-import com.worthwise.protocol.message.WriteOperation;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Damages a flushed row on every log replica after a crash, and in some tests also an entry of every write-ahead log. */
 class DamagedRowReplaySimulationTest {
@@ -152,7 +151,14 @@ class DamagedRowReplaySimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DAMAGED_ENTRY, false", "DAMAGED_ENTRY, true", "DAMAGED_ENTRY_AND_ROW, false", "DAMAGED_ENTRY_AND_ROW, true", "LEGACY_ENTRY, false", "LEGACY_ENTRY, true"})
+    @CsvSource({
+        "DAMAGED_ENTRY, false",
+        "DAMAGED_ENTRY, true",
+        "DAMAGED_ENTRY_AND_ROW, false",
+        "DAMAGED_ENTRY_AND_ROW, true",
+        "LEGACY_ENTRY, false",
+        "LEGACY_ENTRY, true"
+    })
     void blockedReplayWaitsForARecoveryThatReusesNoVersion(ReplayBlocker blocker, boolean crashesAfterRecovery) {
         putAndFlushPage(MANY_READERS);
         long earlierVersion = otherWorkspace.putText("earlier", "earlier text");
@@ -372,8 +378,16 @@ class DamagedRowReplaySimulationTest {
     private RaftGroup getRaftGroup(String node) {
         FieldSupport fields = FieldSupport.extraction();
         List<?> services = fields.fieldValue("services", List.class, cluster.getNode(node));
-        LogService log = services.stream().filter(LogService.class::isInstance).map(LogService.class::cast).findFirst().orElseThrow();
-        Object replica = ReflectionSupport.invokeMethod(ReflectionSupport.findMethod(LogService.class, "getReplica", long.class).orElseThrow(), log, findPartitionId());
+        LogService log = services.stream()
+                .filter(LogService.class::isInstance)
+                .map(LogService.class::cast)
+                .findFirst()
+                .orElseThrow();
+        Object replica = ReflectionSupport.invokeMethod(
+                ReflectionSupport.findMethod(LogService.class, "getReplica", long.class)
+                        .orElseThrow(),
+                log,
+                findPartitionId());
         return fields.fieldValue("group", RaftGroup.class, replica);
     }
 

@@ -1,21 +1,18 @@
 package com.worthwise.system.simulation;
 
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.runtime.http.HttpResponse;
-import com.worthwise.client.model.ClusterStatus;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.worthwise.client.Json;
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.testkit.fault.ClusterOperator;
@@ -24,9 +21,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +78,8 @@ class EmbeddingServerTest {
                 .findFirst()
                 .orElseThrow();
         transformInputs(input -> input.contains("ferries") ? null : input);
-        assertThat(getBestScore("first", "budget review", putPage("first", "budget review"))).isGreaterThan(0.98);
+        assertThat(getBestScore("first", "budget review", putPage("first", "budget review")))
+                .isGreaterThan(0.98);
         if (olderVectorsAreDown) {
             cluster.stopNodes(olderNodeNames);
         }
@@ -189,7 +189,10 @@ class EmbeddingServerTest {
             try {
                 ObjectNode body = (ObjectNode) Json.MAPPER.readTree(request.body());
                 JsonNode inputs = body.get("input");
-                List<String> texts = inputs.valueStream().map(JsonNode::asText).map(transformation).toList();
+                List<String> texts = inputs.valueStream()
+                        .map(JsonNode::asText)
+                        .map(transformation)
+                        .toList();
                 if (texts.contains(null)) {
                     return CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]));
                 }
