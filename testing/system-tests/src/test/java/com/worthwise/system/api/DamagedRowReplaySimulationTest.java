@@ -55,7 +55,7 @@ class DamagedRowReplaySimulationTest {
     private final List<String> logNodes = cluster.listNodes("log");
     private long lastVersion;
 
-    private enum ReplayBlocker {
+    enum ReplayBlocker {
         /** An entry before the damaged one replaces the damaged row. */
         DAMAGED_ENTRY,
         /** The recovery itself reads the damaged row. */
