@@ -21,6 +21,7 @@
     <module>server/log</module>
     <module>server/control</module>
     <module>server/embedder</module>
+    <module>server/extent</module>
     <module>server/keyword</module>
     <module>server/store</module>
     <module>server/index</module>

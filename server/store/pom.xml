@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-extent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
       <artifactId>worthwise-keyword</artifactId>
       <version>${project.version}</version>
     </dependency>

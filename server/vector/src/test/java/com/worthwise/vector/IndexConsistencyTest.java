@@ -12,7 +12,6 @@ import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.vector.extent.ExtentDatabase;
-import com.worthwise.vector.extent.SegmentMerges;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
@@ -69,7 +68,7 @@ class IndexConsistencyTest {
         loadIndex();
 
         // This merge selects its inputs while the newest header is still in the buffer.
-        SegmentMerges.mergeSegments((ExtentDatabase) replica.database);
+        ((ExtentDatabase) replica.database).mergeSegments();
         rebuildIndex();
 
         cluster.embedder.faults = _ -> null;

@@ -11,7 +11,6 @@ import com.worthwise.protocol.message.Candidate;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.vector.extent.ExtentDatabase;
-import com.worthwise.vector.extent.SegmentMerges;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
@@ -64,7 +63,7 @@ class RetryQueueTest {
                     .isEqualTo(indexed);
             writeSegment(replicaId);
             assertThat(readScore(replicaId, "w", LONG_TEXT)).isGreaterThan(0.98f);
-            SegmentMerges.mergeSegments((ExtentDatabase) cluster.getReplica(replicaId).database);
+            ((ExtentDatabase) cluster.getReplica(replicaId).database).mergeSegments();
             assertThat(readScore(replicaId, "w", LONG_TEXT)).isGreaterThan(0.98f);
         }
         assertRetryQueuesEmpty(1, 2);

@@ -53,7 +53,7 @@ final class FormatDescriptions {
                             List.of("key", "chunks")),
             "vector_rows",
                     new Sources(
-                            "store\\.\\w+|vector\\..*",
+                            "(store|extent)\\.\\w+|vector\\..*",
                             ".*\\.(ReplicaCheckpoint|DocumentAccess)",
                             List.of("key", "chunks", "vector")));
 

@@ -2,6 +2,10 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.EntryReference;
+import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.Segment;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.vector.rows.ChunkReader;
@@ -52,7 +56,7 @@ final class ChunkLookup {
         Map<ByteString, IntList> unresolvedIndexes = new LinkedHashMap<>();
         for (byte[] key : keys) {
             ByteString documentKey = VectorRows.getDocumentKey(key);
-            byte[] value = layers.findBufferedVector(documentKey.toByteArray(), VectorRows.getKeyHash(key));
+            byte[] value = layers.findBufferedItem(documentKey.toByteArray(), VectorRows.getKeyHash(key));
             if (value == null) {
                 unresolvedIndexes
                         .computeIfAbsent(Keys.getWorkspaceKey(documentKey), _ -> new IntArrayList())
@@ -147,12 +151,12 @@ final class ChunkLookup {
                 }
                 Segment.ExtentRange range = ranges.get(index);
                 int extentIndex = range.findExtent(hash);
-                Extent extent = range.segment().getExtent(extentIndex);
+                Extent extent = Extent.fromEntry(range.segment().getExtent(extentIndex));
                 extentsBySegment.get(index).add(extent);
                 lastCoveredHashes[index] = extentIndex + 1 == range.endIndex()
                         ? -1
                         : range.segment().directory.getFirstDocumentHash(extentIndex + 1) - 1;
-                if (!cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))) {
+                if (!cache.containsSection(extent.getSection(Extent.Section.HEAD))) {
                     uncachedBytes += extent.getSizeBytes(Extent.Section.HEAD);
                 }
             }
@@ -165,13 +169,13 @@ final class ChunkLookup {
         int end = findDocumentEnd(start);
         List<EntryReference> entries = slice.listEntries(documentHashes[start]);
         for (EntryReference entry : entries) {
-            VectorSource source = entry.source();
-            int endIndex = source.documents.getFirstVectorIndex(entry.documentIndex() + 1);
-            for (int index = source.documents.getFirstVectorIndex(entry.documentIndex()); index < endIndex; index++) {
+            VectorSource source = (VectorSource) entry.source();
+            int endIndex = source.documents.getFirstItemIndex(entry.documentIndex() + 1);
+            for (int index = source.documents.getFirstItemIndex(entry.documentIndex()); index < endIndex; index++) {
                 boolean requested =
                         Arrays.binarySearch(chunkTags, start, end, source.documents.getChunkTag(index)) >= 0;
                 EntryReference header = requested ? entry.selectHeader(entries) : null;
-                if (header == null || !header.mayKeepVector(source, index)) {
+                if (header == null || !header.mayKeepItem(source, index)) {
                     continue;
                 }
                 Slice.Location location = new Slice.Location(source, index, header);
@@ -187,7 +191,7 @@ final class ChunkLookup {
     private void addChunk(Slice.Location location, VectorBytes vector) {
         ChunkHash hash = vector.getHash();
         EntryReference header = location.header();
-        if (header.keepsVector(location.source(), hash) && foundChunks.add(new EntryReference.Chunk(header, hash))) {
+        if (header.keepsItem(location.source(), hash) && foundChunks.add(new EntryReference.Chunk(header, hash))) {
             chunks.add(new StoredChunk(header.getKey(), header.getVersion(), hash, vector.copyCode()));
         }
     }

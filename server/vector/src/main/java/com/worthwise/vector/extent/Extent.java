@@ -1,5 +1,14 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.BlockLayout;
+import com.worthwise.extent.ExtentEntry;
+import com.worthwise.extent.FileSection;
+import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.Segment;
+import com.worthwise.extent.SegmentFile;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The location of consecutive documents of one workspace in a segment file.
  *
@@ -11,31 +20,38 @@ package com.worthwise.vector.extent;
  * The first three end with a CRC-32C each. An extent that is cheaper to read whole has no planes.
  *
  * @param firstDocumentHash a lower bound that is above the workspace's hashes in earlier extents of the segment
- * @param deletesWorkspace true if older segments hold nothing valid of the workspace
  * @param signPlaneBytes 0 without planes, like {@code secondPlaneBytes}
  */
 record Extent(
         SegmentFile file,
         long offset,
         long firstDocumentHash,
-        boolean deletesWorkspace,
+
         int vectorCount,
         int documentBytes,
         int signPlaneBytes,
         int secondPlaneBytes,
         int recordBytes,
         int valueBytes,
-        Layout layout) {
+        Layout layout)
+        implements BlockLayout {
     private static final int MAX_HEAD_PLANE_BYTES = 2 * SectionCache.READ_COST_BYTES;
 
     /** How a record holds its code. */
     enum Layout {
         /** Unchanged, for the codes of another model. */
-        RAW,
+        RAW(1),
         /** As {@link CodePacker} shortens it. */
-        PACKED,
+        PACKED(0),
         /** The same without the bits that the extent's planes have. */
-        SPLIT
+        SPLIT(2);
+
+        /** As in {@link ExtentEntry.Layout}. */
+        final int variant;
+
+        Layout(int variant) {
+            this.variant = variant;
+        }
     }
 
     /** The parts that are read and cached as a unit. */
@@ -46,6 +62,36 @@ record Extent(
         SIGN_PLANE,
         SECOND_PLANE,
         RECORDS
+    }
+
+    static Extent fromEntry(ExtentEntry entry) {
+        int[] sizes = entry.layout().sizes();
+        int variant = entry.layout().variant();
+        return new Extent(
+                entry.file(),
+                entry.offset(),
+                entry.firstDocumentHash(),
+                entry.itemCount(),
+                entry.documentBytes(),
+                sizes.length > 2 ? sizes[2] : 0,
+                sizes.length > 2 ? sizes[3] : 0,
+                sizes[0],
+                sizes[1],
+                variant == Layout.RAW.variant
+                        ? Layout.RAW
+                        : variant == Layout.SPLIT.variant ? Layout.SPLIT : Layout.PACKED);
+    }
+
+    static List<Extent> listExtents(Segment segment, int startIndex, int endIndex) {
+        List<Extent> extents = new ArrayList<>(endIndex - startIndex);
+        for (int index = startIndex; index < endIndex; index++) {
+            extents.add(fromEntry(segment.getExtent(index)));
+        }
+        return extents;
+    }
+
+    FileSection getSection(Section section) {
+        return new FileSection(this, getOffset(section), getSizeBytes(section));
     }
 
     boolean hasPlanes() {
@@ -83,17 +129,12 @@ record Extent(
         return offset + documentBytes + signPlaneBytes + secondPlaneBytes + (long) vectorIndex * recordBytes;
     }
 
-    /** Throws CORRUPT unless the {@code sizeBytes} at {@code arrayOffset}, whole blocks from {@code fileOffset} on, are intact. */
-    void verifyBlocks(long fileOffset, byte[] bytes, int arrayOffset, int sizeBytes) {
-        for (int start = 0; start < sizeBytes; ) {
-            long position = fileOffset + start - offset;
-            int blockBytes = fileOffset + start >= getRecordOffset(0)
-                    ? recordBytes
-                    : position == 0 ? documentBytes : position == documentBytes ? signPlaneBytes : secondPlaneBytes;
-            if (!Checksums.isIntact(bytes, arrayOffset + start, blockBytes)) {
-                throw file.createCorruption("a checksum does not match", fileOffset + start);
-            }
-            start += blockBytes;
-        }
+    @Override
+    public int getBlockBytes(long fileOffset) {
+        return fileOffset >= getRecordOffset(0)
+                ? recordBytes
+                : fileOffset == offset
+                        ? documentBytes
+                        : fileOffset == offset + documentBytes ? signPlaneBytes : secondPlaneBytes;
     }
 }

@@ -1,14 +1,17 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.SegmentFile;
+import com.worthwise.extent.SegmentStore;
+import com.worthwise.extent.SegmentWriter;
+import com.worthwise.extent.message.SegmentDescriptor;
+import com.worthwise.extent.message.SegmentManifest;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowMigration;
-import com.worthwise.vector.message.SegmentDescriptor;
-import com.worthwise.vector.message.SegmentManifest;
-import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
@@ -38,17 +41,16 @@ public final class ExtentMigration implements RowMigration {
                 manifest.getSegmentsCount() == 0 ? 0 : manifest.getSegments(0).getSizeBytes();
         SegmentFile file = new SegmentFile(target.disk(), target.path(), FILE_ID);
         try {
-            SegmentWriter writer = new SegmentWriter(codec, file, sizeBytes, List.of(), Integer.MAX_VALUE);
+            VectorFormat format = new VectorFormat(codec, Integer.MAX_VALUE);
+            SegmentWriter writer = new SegmentWriter(format, format.createEncoder(List.of()), file, sizeBytes);
             if (position.length == 0) {
                 batch.deleteRange(VectorTables.SAMPLES, new byte[0], new byte[0]);
             }
             byte[] nextPosition = copyDocuments(target.database(), position, writer, batch);
             SegmentDescriptor.Builder segment =
                     SegmentDescriptor.newBuilder().setFileId(FILE_ID).setSizeBytes(writer.finishPart());
-            batch.put(
-                    VectorTables.MANIFEST,
-                    SegmentStore.MANIFEST_KEY,
-                    SegmentManifest.newBuilder().addSegments(segment).build().toByteArray());
+            SegmentStore.putManifest(
+                    batch, SegmentManifest.newBuilder().addSegments(segment).build());
             if (nextPosition == null) {
                 batch.deleteRange(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]);
             }
@@ -66,8 +68,7 @@ public final class ExtentMigration implements RowMigration {
             boolean hasVector = vectors.advance();
             ByteString lastKey = ByteString.EMPTY;
             for (long copiedBytes = 0; documents.advance(); ) {
-                DocumentEntry header =
-                        DocumentEntry.createHeader(documents.getKey(), new DocumentRow(documents.getValue()));
+                DocumentEntry header = VectorRouter.createHeader(documents.getKey(), documents.getValue());
                 if (copiedBytes >= batchBytes && !SegmentWriter.haveEqualHashes(header.getKey(), lastKey)) {
                     return header.key;
                 }

@@ -1,5 +1,7 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.EntryReference;
+import com.worthwise.extent.SectionCache;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.QueryVector;
 import com.worthwise.protocol.ChunkHash;
@@ -56,7 +58,7 @@ final class ExtentScan {
         offeredScores = new BestScores(target.getCandidateCount());
         sourceEnds = new int[slice.sources.size()];
         for (VectorSource source : slice.sources) {
-            sourceEnds[finders.size()] = getSourceStart(finders.size()) + source.vectorCount;
+            sourceEnds[finders.size()] = getSourceStart(finders.size()) + source.itemCount;
             finders.add(new MatchFinder(slice, source, target, firstHash, lastHash));
         }
     }
@@ -80,7 +82,7 @@ final class ExtentScan {
     private void scoreAllMatches() {
         List<Contender> contenders = new ArrayList<>();
         for (MatchFinder finder : finders) {
-            for (int index = 0; index < finder.source.vectorCount; index++) {
+            for (int index = 0; index < finder.source.itemCount; index++) {
                 contenders.add(new Contender(finder, index, 0, Float.POSITIVE_INFINITY));
             }
             scoreContenders(contenders, null);
@@ -214,7 +216,7 @@ final class ExtentScan {
         ChunkHash hash = vector.getHash();
         EntryReference header = location.header();
         if (score < target.getMinScore()
-                || !header.keepsVector(location.source(), hash)
+                || !header.keepsItem(location.source(), hash)
                 || !offeredChunks.add(new EntryReference.Chunk(header, hash))) {
             return false;
         }

@@ -2,6 +2,9 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.MergingCursor;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
@@ -117,7 +120,7 @@ final class ExtentSnapshot implements Database.Snapshot {
                     }
                     DocumentEntry entry = entries.takeEntry();
                     documentKey = entry.getKey();
-                    vectors = entry.vectors.iterator();
+                    vectors = entry.items.iterator();
                 }
                 value = vectors.next();
                 key = VectorRows.createKey(documentKey, VectorRows.getHash(value));

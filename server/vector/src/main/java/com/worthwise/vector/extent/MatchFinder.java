@@ -1,5 +1,7 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.EntryReference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,10 @@ final class MatchFinder {
         DocumentList documents = source.documents;
         matchingHeaders = new EntryReference[documents.getDocumentCount()];
         if (firstHash != 0) {
-            mismatchedVectors.set(0, documents.getFirstVectorIndex(documents.findDocument(firstHash)));
+            mismatchedVectors.set(0, documents.getFirstItemIndex(documents.findDocument(firstHash)));
         }
         if (lastHash != -1) {
-            mismatchedVectors.set(
-                    documents.getFirstVectorIndex(documents.findDocument(lastHash + 1)), source.vectorCount);
+            mismatchedVectors.set(documents.getFirstItemIndex(documents.findDocument(lastHash + 1)), source.itemCount);
         }
     }
 
@@ -40,19 +41,19 @@ final class MatchFinder {
             return null;
         }
         DocumentList documents = source.documents;
-        int documentIndex = documents.findVectorDocument(vectorIndex);
+        int documentIndex = documents.findItemDocument(vectorIndex);
         EntryReference header = matchingHeaders[documentIndex];
         if (header == null) {
             header = new EntryReference(source, documentIndex)
                     .selectHeader(slice.listEntries(documents.getDocumentHash(documentIndex)));
             if (header == null || !matchesFilter(header)) {
                 mismatchedVectors.set(
-                        documents.getFirstVectorIndex(documentIndex), documents.getFirstVectorIndex(documentIndex + 1));
+                        documents.getFirstItemIndex(documentIndex), documents.getFirstItemIndex(documentIndex + 1));
                 return null;
             }
             matchingHeaders[documentIndex] = header;
         }
-        return header.mayKeepVector(source, vectorIndex) ? new Slice.Location(source, vectorIndex, header) : null;
+        return header.mayKeepItem(source, vectorIndex) ? new Slice.Location(source, vectorIndex, header) : null;
     }
 
     private boolean matchesFilter(EntryReference header) {

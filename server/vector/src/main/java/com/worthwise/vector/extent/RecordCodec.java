@@ -1,5 +1,6 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.Checksums;
 import com.worthwise.index.CodePacker;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.vector.rows.VectorRows;
@@ -33,13 +34,13 @@ final class RecordCodec {
     }
 
     /** Returns the record of {@code vector}, with its checksum unset. */
-    byte[] encodeRecord(Extent extent, byte[] vector) {
-        byte[] padded = vector.length == extent.valueBytes() ? vector : Arrays.copyOf(vector, extent.valueBytes());
-        boolean raw = extent.layout() == Extent.Layout.RAW;
-        encoded = encoded.length == extent.recordBytes() ? encoded : new byte[extent.recordBytes()];
+    byte[] encodeRecord(Extent.Layout layout, int recordBytes, int valueBytes, byte[] vector) {
+        byte[] padded = vector.length == valueBytes ? vector : Arrays.copyOf(vector, valueBytes);
+        boolean raw = layout == Extent.Layout.RAW;
+        encoded = encoded.length == recordBytes ? encoded : new byte[recordBytes];
         System.arraycopy(padded, 0, encoded, 0, raw ? padded.length : VectorRows.CODE_OFFSET);
         if (!raw) {
-            packer.packCode(padded, VectorRows.CODE_OFFSET, extent.layout() == Extent.Layout.PACKED, encoded);
+            packer.packCode(padded, VectorRows.CODE_OFFSET, layout == Extent.Layout.PACKED, encoded);
         }
         return encoded;
     }

@@ -1,5 +1,13 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.BlockRead;
+import com.worthwise.extent.BufferedDocuments;
+import com.worthwise.extent.EntryReference;
+import com.worthwise.extent.FileSection;
+import com.worthwise.extent.ReadBuffers;
+import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.SectionReader;
+import com.worthwise.extent.StoredDocuments;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -34,10 +42,7 @@ final class Slice implements AutoCloseable {
     /** For each layer, the index after its last source. */
     private final IntArrayList layerEnds = new IntArrayList();
 
-    private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
-    private final List<ExtentContext.BlockRead> sectionReads = new ArrayList<>();
-    private final ReadBuffers.Allocator sectionBuffers;
-    private int finishedReadCount;
+    private final SectionReader sectionReader;
 
     /** Reused, so a vector that this slice provides is valid until the next one. */
     private final RecordCodec recordCodec;
@@ -53,7 +58,7 @@ final class Slice implements AutoCloseable {
         this.view = view;
         context = view.context;
         recordCodec = new RecordCodec(context.codec);
-        sectionBuffers = context.createAllocator();
+        sectionReader = new SectionReader(context, view.logRate);
     }
 
     /** Makes the heads, and optionally the sign planes, available. It reads those that are not cached in one batch. */
@@ -113,35 +118,19 @@ final class Slice implements AutoCloseable {
         }
         source.secondPlane = findCachedSection(extent, Extent.Section.SECOND_PLANE);
         if (source.secondPlane == null) {
-            context.proposeLoad(extent, Extent.Section.SECOND_PLANE, savedCost, view.logRate);
+            context.proposeLoad(extent.getSection(Extent.Section.SECOND_PLANE), savedCost, view.logRate);
         }
     }
 
     void readRequestedSections() {
-        List<ExtentContext.BlockRead> reads = sectionReads.subList(finishedReadCount, sectionReads.size());
-        context.readBlocks(reads);
-        for (ExtentContext.BlockRead read : reads) {
-            context.cache.offerSection(
-                    new SectionCache.Key(read.extent.file().cacheToken, read.offset, read.sizeBytes),
-                    read.sizeBytes,
-                    target -> target.copyFrom(read.getBytes()),
-                    SectionCache.READ_COST_BYTES + read.sizeBytes,
-                    view.logRate);
-        }
-        finishedReadCount = sectionReads.size();
+        sectionReader.readRequestedSections();
     }
 
     /** Returns the entries with {@code documentHash}, which must belong to this slice, the newest first. */
     List<EntryReference> listEntries(long documentHash) {
         List<EntryReference> entries = new ArrayList<>(4);
         for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
-            VectorSource source = findSource(layerIndex, documentHash);
-            DocumentList documents = source.documents;
-            for (int index = documents.findDocument(documentHash);
-                    index < documents.getDocumentCount() && documents.getDocumentHash(index) == documentHash;
-                    index++) {
-                entries.add(new EntryReference(source, index));
-            }
+            findSource(layerIndex, documentHash).addEntries(documentHash, entries);
         }
         return entries;
     }
@@ -159,7 +148,11 @@ final class Slice implements AutoCloseable {
     VectorBytes getCachedVector(VectorSource source, int vectorIndex) {
         cachedVectorCount++;
         if (source.records == null) {
-            return ((BufferedDocuments) source.documents).getVector(vectorIndex);
+            BufferedDocuments buffered = (BufferedDocuments) source.documents;
+            return new VectorBytes(
+                    buffered.getItemArray(vectorIndex),
+                    buffered.getItemStart(vectorIndex),
+                    buffered.getItemEnd(vectorIndex));
         }
         return decodeVector(source, vectorIndex, source.records, 0);
     }
@@ -182,22 +175,22 @@ final class Slice implements AutoCloseable {
 
     /** Reads the vectors at {@code locations} from disk, and passes them to {@code consumer}. */
     void readVectors(List<Location> locations, BiConsumer<Location, VectorBytes> consumer) {
-        context.metrics.readVectors.increment(locations.size());
+        context.vectorMetrics.readVectors.increment(locations.size());
         locations.sort((left, right) -> left.source.layerIndex == right.source.layerIndex
                 ? Long.compare(left.getOffset(), right.getOffset())
                 : left.source.layerIndex - right.source.layerIndex);
         for (int start = 0; start < locations.size(); ) {
             try (ReadBuffers.Allocator buffers = context.createAllocator()) {
                 List<List<Location>> groups = new ArrayList<>();
-                List<ExtentContext.BlockRead> reads = new ArrayList<>();
+                List<BlockRead> reads = new ArrayList<>();
                 for (int batchBytes = 0; start < locations.size() && batchBytes < MAX_BATCH_BYTES; ) {
                     List<Location> group = selectAdjacentLocations(locations, start);
                     Extent extent = group.getFirst().source.getExtent();
                     int sizeBytes =
                             (group.getLast().vectorIndex - group.getFirst().vectorIndex + 1) * extent.recordBytes();
                     groups.add(group);
-                    reads.add(new ExtentContext.BlockRead(
-                            extent, group.getFirst().getOffset(), buffers.allocateBuffer(sizeBytes)));
+                    reads.add(new BlockRead(
+                            new FileSection(extent, group.getFirst().getOffset(), sizeBytes), buffers));
                     recordReadCost += SectionCache.READ_COST_BYTES + sizeBytes;
                     batchBytes += sizeBytes;
                     start += group.size();
@@ -225,17 +218,18 @@ final class Slice implements AutoCloseable {
             if (!source.hasVectorsInMemory() && recordReadCost > 0) {
                 double share = (double) source.getExtent().getSizeBytes(Extent.Section.RECORDS) / (double) totalBytes;
                 context.proposeLoad(
-                        source.getExtent(), Extent.Section.RECORDS, share * (double) recordReadCost, view.logRate);
+                        source.getExtent().getSection(Extent.Section.RECORDS),
+                        share * (double) recordReadCost,
+                        view.logRate);
             }
         }
     }
 
     @Override
     public void close() {
-        pinnedSections.forEach(SectionCache.CachedSection::unpin);
-        sectionBuffers.close();
-        context.metrics.cachedVectors.increment(cachedVectorCount);
-        context.metrics.scannedSignCodes.increment(scannedCount);
+        sectionReader.close();
+        context.vectorMetrics.cachedVectors.increment(cachedVectorCount);
+        context.vectorMetrics.scannedSignCodes.increment(scannedCount);
     }
 
     /** Returns the sorted {@code locations} from {@code start} on that one read covers. */
@@ -257,28 +251,16 @@ final class Slice implements AutoCloseable {
                         || extent.layout() == Extent.Layout.SPLIT
                         || (!extent.hasPlanes()
                                 && extent.getSizeBytes(Extent.Section.RECORDS) <= SectionCache.READ_COST_BYTES)
-                        || context.cache.containsSection(new SectionCache.Key(extent, Extent.Section.HEAD))
+                        || context.cache.containsSection(extent.getSection(Extent.Section.HEAD))
                 ? Extent.Section.HEAD
                 : Extent.Section.DOCUMENTS;
     }
 
     private MemorySegment requestSection(Extent extent, Extent.Section section) {
-        MemorySegment cached = findCachedSection(extent, section);
-        if (cached != null) {
-            return cached;
-        }
-        sectionReads.add(new ExtentContext.BlockRead(
-                extent, extent.getOffset(section), sectionBuffers.allocateBuffer(extent.getSizeBytes(section))));
-        return sectionReads.getLast().getBytes();
+        return sectionReader.requestSection(extent.getSection(section));
     }
 
     private @Nullable MemorySegment findCachedSection(Extent extent, Extent.Section section) {
-        SectionCache.CachedSection cached =
-                context.cache.pinSection(new SectionCache.Key(extent, section), view.logRate);
-        if (cached == null) {
-            return null;
-        }
-        pinnedSections.add(cached);
-        return cached.bytes;
+        return sectionReader.findCachedSection(extent.getSection(section));
     }
 }

@@ -1,5 +1,8 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.BufferedDocuments;
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.DocumentSource;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
@@ -7,12 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The buffered documents or one extent of a {@link Slice}, with the sections that are in memory. */
-final class VectorSource {
-    /** Higher for each older layer. */
-    final int layerIndex;
-
-    final DocumentList documents;
-    final int vectorCount;
+final class VectorSource extends DocumentSource {
 
     @Nullable
     MemorySegment signPlane;
@@ -26,10 +24,9 @@ final class VectorSource {
     private final @Nullable Extent extent;
 
     VectorSource(int layerIndex, DocumentList documents, @Nullable Extent extent) {
-        this.layerIndex = layerIndex;
-        this.documents = documents;
+        super(layerIndex, documents);
         this.extent = extent;
-        vectorCount = documents.getFirstVectorIndex(documents.getDocumentCount());
+        signPlane = documents instanceof BufferedDocuments buffered ? buffered.getSummary() : null;
     }
 
     /** The source must not be the buffer. */
@@ -44,16 +41,21 @@ final class VectorSource {
     /** Writes the distance of each vector to {@code distances}, from {@code startIndex} on. */
     void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
         if (signPlane != null) {
-            estimator.computeSignDistances(signPlane, distances, startIndex, vectorCount);
-        } else if (records != null && vectorCount > 0) {
+            estimator.computeSignDistances(signPlane, distances, startIndex, itemCount);
+        } else if (records != null && itemCount > 0) {
             estimator.computeSignDistances(
                     records.asSlice(VectorRows.CODE_OFFSET),
                     getExtent().recordBytes(),
                     distances,
                     startIndex,
-                    vectorCount);
+                    itemCount);
         } else if (documents instanceof BufferedDocuments buffered) {
-            buffered.computeSignDistances(estimator, distances, startIndex);
+            estimator.computeSignDistances(
+                    buffered::getItemArray,
+                    index -> buffered.getItemStart(index) + VectorRows.CODE_OFFSET,
+                    distances,
+                    startIndex,
+                    itemCount);
         }
     }
 }

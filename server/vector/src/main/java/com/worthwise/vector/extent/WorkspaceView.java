@@ -1,6 +1,9 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.Segment;
+import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.index.QueryVector;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -8,27 +11,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The layers of one workspace at one instant, for one thread. */
-public final class WorkspaceView implements AutoCloseable {
+public final class WorkspaceView extends WorkspaceLayers {
     /** Bounds the heap that one search holds, whatever the size of the workspace. */
     static final int MAX_SLICE_BYTES = 4 << 20;
 
-    private static final int MIN_SUMMARY_DOCUMENT_COUNT = 32;
-
     final ExtentContext context;
-    final ByteString workspaceKey;
 
     /** See {@link SectionCache#recordSearch}. */
     final double logRate;
 
     final boolean coversWorkspace;
-
-    /** The layers of the buffers, the newest first. */
-    final List<BufferedDocuments> bufferedDocuments = new ArrayList<>(2);
-
-    /** The extents of each segment that has any, the newest segment first. */
-    final List<Segment.ExtentRange> ranges = new ArrayList<>();
-
-    private final LayerSet.View view;
 
     /** The view is valid for the documents with the distinct {@code documentHashes}, or for all if that is null. */
     WorkspaceView(
@@ -37,39 +29,10 @@ public final class WorkspaceView implements AutoCloseable {
             ByteString workspaceKey,
             long @Nullable [] documentHashes,
             double logRate) {
+        super(context, layers, workspaceKey, documentHashes);
         this.context = context;
-        this.workspaceKey = workspaceKey;
         this.logRate = logRate;
         coversWorkspace = documentHashes == null;
-        byte[] key = workspaceKey.toByteArray();
-        List<EntryBuffer.Changes> changes = new ArrayList<>(2);
-        view = layers.createWorkspaceView(
-                key,
-                buffer -> changes.add(
-                        documentHashes == null
-                                ? buffer.selectChanges(workspaceKey)
-                                : new EntryBuffer.Changes(
-                                        buffer, buffer.selectDocuments(key, documentHashes), null, 0)));
-        for (EntryBuffer.Changes buffered : changes) {
-            if (buffered.selection().getSlotCount() > 0) {
-                bufferedDocuments.add(new BufferedDocuments(buffered.selection()));
-            }
-            if (buffered.summary() != null) {
-                bufferedDocuments.add(buffered.summary());
-            } else if (documentHashes == null && buffered.selection().getSlotCount() >= MIN_SUMMARY_DOCUMENT_COUNT) {
-                bufferedDocuments.getLast().packSignCodes(context.codec);
-                layers.putSummary(workspaceKey, buffered, bufferedDocuments.getLast());
-            }
-        }
-        for (Segment segment : view.segments()) {
-            Segment.ExtentRange range = segment.findWorkspace(key);
-            if (!range.isEmpty()) {
-                ranges.add(range);
-            }
-            if (range.deletesWorkspace()) {
-                break;
-            }
-        }
     }
 
     /**
@@ -93,31 +56,14 @@ public final class WorkspaceView implements AutoCloseable {
         return target.getMinScore() == Float.NEGATIVE_INFINITY;
     }
 
-    long getSizeBytes() {
-        return ranges.stream().mapToLong(Segment.ExtentRange::getSizeBytes).sum();
-    }
-
-    /** Returns the number of vectors, including ended ones that no merge has dropped yet. */
-    public long countVectors() {
-        return bufferedDocuments.stream()
-                        .mapToLong(documents -> documents.getFirstVectorIndex(documents.getDocumentCount()))
-                        .sum()
-                + ranges.stream().mapToLong(Segment.ExtentRange::countVectors).sum();
-    }
-
-    @Override
-    public void close() {
-        view.close();
-    }
-
     void loadAllSections() {
         for (Extent extent : listExtents()) {
             for (Extent.Section section : extent.hasPlanesInHead()
                     ? EnumSet.of(Extent.Section.HEAD, Extent.Section.RECORDS)
                     : extent.hasPlanes() ? EnumSet.allOf(Extent.Section.class) : EnumSet.of(Extent.Section.HEAD)) {
-                if (!context.cache.containsSection(new SectionCache.Key(extent, section))
+                if (!context.cache.containsSection(extent.getSection(section))
                         && context.cache.hasSpareMemory(extent.getSizeBytes(section))) {
-                    context.proposeLoad(extent, section, extent.getSizeBytes(section), logRate);
+                    context.proposeLoad(extent.getSection(section), extent.getSizeBytes(section), logRate);
                 }
             }
         }
@@ -126,7 +72,7 @@ public final class WorkspaceView implements AutoCloseable {
     private List<Extent> listExtents() {
         List<Extent> extents = new ArrayList<>();
         for (Segment.ExtentRange range : ranges) {
-            extents.addAll(range.segment().listExtents(range.startIndex(), range.endIndex()));
+            extents.addAll(Extent.listExtents(range.segment(), range.startIndex(), range.endIndex()));
         }
         return extents;
     }
@@ -135,7 +81,7 @@ public final class WorkspaceView implements AutoCloseable {
         List<List<Extent>> extentsBySegment = new ArrayList<>(ranges.size());
         for (Segment.ExtentRange range : ranges) {
             extentsBySegment.add(
-                    range.segment().listExtents(range.findExtent(firstHash), range.findExtent(lastHash) + 1));
+                    Extent.listExtents(range.segment(), range.findExtent(firstHash), range.findExtent(lastHash) + 1));
         }
         try (Slice slice = new Slice(this)) {
             slice.loadExtents(extentsBySegment, !exact);

@@ -1,7 +1,5 @@
 /**
- * The vectors of a replica, in immutable segment files that are clustered by workspace, and their search.
- *
- * <p>Layers are ordered by age: a buffer on the heap, then segments. {@link com.worthwise.vector.extent.ExtentDatabase}
- * is the entry point.
+ * The layout of vectors in the segments of {@link com.worthwise.extent}, and their search. {@link
+ * com.worthwise.vector.extent.ExtentDatabase} is the entry point.
  */
 package com.worthwise.vector.extent;

@@ -1,13 +1,12 @@
 package com.worthwise.vector.metrics;
 
+import com.worthwise.extent.ExtentMetrics;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The meters of all vector replicas of one node. Thread-safe. */
-public final class VectorMetrics {
-    private static final String PREFIX = "worthwise.vector.";
+public final class VectorMetrics extends ExtentMetrics {
 
     public final Counter embeddedChunks;
     public final Counter pulledChunks;
@@ -23,12 +22,6 @@ public final class VectorMetrics {
     public final Counter readVectors;
     public final Counter cachedVectors;
     public final Counter scannedSignCodes;
-    public final Counter extentReads;
-    public final Counter extentReadBytes;
-    public final Counter segmentWrittenBytes;
-    public final Counter journalWrittenBytes;
-    public final Counter cacheLoadBytes;
-    public final Counter cacheEvictions;
     public final Counter indexLoads;
     public final Counter residualPlaneLoads;
     public final Counter indexTrainings;
@@ -39,14 +32,10 @@ public final class VectorMetrics {
     public final AtomicLong provisionalChunks = new AtomicLong();
     public final AtomicLong embedderOutage = new AtomicLong();
     public final AtomicLong concurrencyLimit = new AtomicLong();
-    public final AtomicLong cacheBytes = new AtomicLong();
-    public final AtomicLong directoryBytes = new AtomicLong();
     public final AtomicLong indexBytes = new AtomicLong();
 
-    private final MeterRegistry registry;
-
     public VectorMetrics(MeterRegistry registry) {
-        this.registry = registry;
+        super(registry, "worthwise.vector.");
         embeddedChunks = registerCounter("chunks.embedded", "Vectors stored from this node's embedder calls");
         pulledChunks = registerCounter("chunks.pulled", "Vectors stored from other replicas");
         unchangedChunks =
@@ -63,18 +52,6 @@ public final class VectorMetrics {
         readVectors = registerCounter("searches.read_vectors", "Full codes that searches read from the database");
         cachedVectors = registerCounter("searches.cached_vectors", "Full codes that searches found in memory");
         scannedSignCodes = registerCounter("searches.scanned_sign_codes", "Cached sign codes that searches read");
-        extentReads = registerCounter("extents.reads", "Disk reads of searches and of cache loads");
-        extentReadBytes = registerCounter("extents.read_bytes", "Bytes of those reads");
-        segmentWrittenBytes =
-                registerCounter("extents.written_bytes", "Bytes written to segment files, merges included");
-        journalWrittenBytes = registerCounter("journal.written_bytes", "Bytes written to journal files");
-        cacheLoadBytes = registerCounter("cache.load_bytes", "Bytes that the cache read in the background");
-        cacheEvictions = registerCounter("cache.evictions", "Sections of extents evicted for more useful ones");
-        registerGauge(
-                "extents.directory_bytes",
-                "Bytes of the directories of segments, which reduce the cache",
-                directoryBytes);
-        registerGauge("cache.bytes", "Bytes of the cached sections of extents, off the heap", cacheBytes);
         indexLoads = registerCounter("index.loads", "Workspaces whose sign codes were loaded");
         residualPlaneLoads = registerCounter("index.plane_loads", "Passes that added residual planes to an index");
         indexTrainings = registerCounter("index.trainings", "Codebooks that were trained for workspace indexes");
@@ -87,13 +64,5 @@ public final class VectorMetrics {
                 "embedding.outage", "1 while chunks wait and no embedder call has succeeded for 10 s", embedderOutage);
         registerGauge("embedding.concurrency_limit", "Current limit on concurrent embedder calls", concurrencyLimit);
         registerGauge("index.bytes", "Estimated bytes of the workspace indexes, on and outside the heap", indexBytes);
-    }
-
-    private Counter registerCounter(String name, String description) {
-        return Counter.builder(PREFIX + name).description(description).register(registry);
-    }
-
-    private void registerGauge(String name, String description, AtomicLong value) {
-        Gauge.builder(PREFIX + name, value::get).description(description).register(registry);
     }
 }

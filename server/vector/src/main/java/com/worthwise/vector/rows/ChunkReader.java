@@ -1,8 +1,8 @@
 package com.worthwise.vector.rows;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.Keys;
 import java.util.List;
 
 /**
@@ -12,13 +12,11 @@ import java.util.List;
 public interface ChunkReader {
     /** Returns the hash of the document ID in {@code key}, which starts with a document key. */
     static long getDocumentHash(ByteString key) {
-        return key.substring(Keys.getWorkspaceKey(key).size())
-                .asReadOnlyByteBuffer()
-                .getLong();
+        return DocumentList.getDocumentHash(key);
     }
 
     static int getChunkTag(ChunkHash hash) {
-        return (int) (hash.high() >>> Integer.SIZE);
+        return DocumentList.getChunkTag(hash);
     }
 
     /** Returns, in any order, the current chunks with the handles from {@code startIndex} up to {@code endIndex}. */

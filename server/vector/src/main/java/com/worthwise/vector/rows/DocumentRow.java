@@ -2,10 +2,10 @@ package com.worthwise.vector.rows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.store.DocumentRows;
-import com.worthwise.vector.message.DocumentAccess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package com.worthwise.vector.rows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.DocumentEntry;
 import com.worthwise.protocol.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -48,8 +49,7 @@ public final class VectorRows {
 
     /** Returns the hash of the value that starts at {@code offset}. */
     public static ChunkHash getHash(byte[] bytes, int offset) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, CODE_OFFSET);
-        return new ChunkHash(buffer.getLong(), buffer.getLong());
+        return DocumentEntry.getItemHash(bytes, offset);
     }
 
     public static ByteString getCode(byte[] value) {

@@ -16,12 +16,6 @@ public final class VectorTables {
     /** The vectors of row format 1. It is empty after the migration. */
     public static final Table VERSION_1_VECTORS = new Table("vectors", Table.Layout.SCANNED_VALUES);
 
-    /** The ID of each journal file to its {@code JournalPosition}. */
-    public static final Table JOURNAL = new Table("journal", Table.Layout.QUEUE);
-
-    /** One row, with the {@code SegmentManifest}. */
-    public static final Table MANIFEST = new Table("manifest", Table.Layout.SMALL_VALUES);
-
     /** The keys of a sample of {@link #VECTORS}, with empty values. Counting them estimates a workspace's size. */
     public static final Table SAMPLES = new Table("samples", Table.Layout.SMALL_VALUES);
 

@@ -2,6 +2,8 @@ package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.AccessFilter;
+import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.EncodedEntry;
@@ -11,7 +13,6 @@ import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.store.AccessTerms;
-import com.worthwise.vector.message.DocumentAccess;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;

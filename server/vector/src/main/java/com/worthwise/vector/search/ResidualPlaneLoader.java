@@ -1,12 +1,12 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.CacheReservation;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Shortlist;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReplicaHandle;
-import com.worthwise.vector.extent.CacheReservation;
 import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.AccessFilter;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.protocol.ChunkHash;
@@ -92,7 +93,7 @@ public final class VectorSearch implements ScanTarget {
         context.metrics().scanSearches.increment();
         try (WorkspaceView workspace = database.openWorkspace(request.getWorkspaceKey())) {
             if (!request.getExact()) {
-                indexes.recordScan(request.getWorkspaceKey(), workspace.countVectors());
+                indexes.recordScan(request.getWorkspaceKey(), workspace.countItems());
             }
             return workspace.findCandidates(query, request.getExact(), this);
         }

@@ -77,7 +77,7 @@ final class ModeledDatabase {
 
     ModeledDatabase(ExtentContext context, String path) {
         this.context = context;
-        metrics = context.metrics;
+        metrics = context.vectorMetrics;
         RowFormat format = new RowFormat(
                 StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000), 2, RowMigration.COMPATIBLE));
         database = new ExtentDatabase(context, format, path, List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));

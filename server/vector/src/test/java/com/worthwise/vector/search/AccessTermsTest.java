@@ -3,6 +3,7 @@ package com.worthwise.vector.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermRange;
@@ -11,7 +12,6 @@ import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
-import com.worthwise.vector.message.DocumentAccess;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HashMap;

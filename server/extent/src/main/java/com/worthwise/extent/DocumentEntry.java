@@ -1,0 +1,141 @@
+package com.worthwise.extent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What one layer holds of a document: some of its items and, if the document changed, a header. Immutable.
+ *
+ * <p>A header ends every item of older layers that it does not inherit, so a deletion is a header that inherits
+ * nothing. An entry whose key is a workspace key deletes that workspace from older layers.
+ */
+public final class DocumentEntry {
+    /** The version of an entry that only adds items. */
+    static final long NO_HEADER = -1;
+
+    static final Comparator<ChunkHash> HASH_ORDER = (left, right) -> left.high() == right.high()
+            ? Long.compareUnsigned(left.low(), right.low())
+            : Long.compareUnsigned(left.high(), right.high());
+
+    private static final Comparator<byte[]> ITEM_ORDER =
+            (left, right) -> Arrays.compareUnsigned(left, 0, ChunkHash.BYTES, right, 0, ChunkHash.BYTES);
+    private static final int FIXED_HEAP_BYTES = 224;
+    private static final int ELEMENT_HEAP_BYTES = 28;
+
+    public final byte[] key;
+    public final long version;
+    public final ByteString access;
+
+    /** The document's chunks that are not in {@link #items}, in {@link #HASH_ORDER}. */
+    final List<ChunkHash> inheritedHashes;
+
+    /** In the order of their hashes. */
+    public final List<byte[]> items;
+
+    DocumentEntry(byte[] key, long version, ByteString access, List<ChunkHash> inheritedHashes, List<byte[]> items) {
+        this.key = key;
+        this.version = version;
+        this.access = access;
+        this.inheritedHashes = inheritedHashes;
+        this.items = items;
+    }
+
+    public static DocumentEntry createDeletion(byte[] documentOrWorkspaceKey) {
+        return new DocumentEntry(documentOrWorkspaceKey, 0, ByteString.EMPTY, List.of(), List.of());
+    }
+
+    /** Sorts and retains the distinct {@code hashes}, those of all items of the document. */
+    public static DocumentEntry createHeader(byte[] key, long version, ByteString access, List<ChunkHash> hashes) {
+        hashes.sort(HASH_ORDER);
+        return new DocumentEntry(key, version, access, hashes, List.of());
+    }
+
+    public static ChunkHash getItemHash(byte[] item) {
+        return getItemHash(item, 0);
+    }
+
+    /** Returns the hash of the item that starts at {@code offset}. */
+    public static ChunkHash getItemHash(byte[] bytes, int offset) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, ChunkHash.BYTES);
+        return new ChunkHash(buffer.getLong(), buffer.getLong());
+    }
+
+    public static byte[] getPrefixEnd(ByteString prefix) {
+        return Keys.getPrefixRange(prefix).getEndKey().toByteArray();
+    }
+
+    /** Sorts {@code items}, and keeps the first of those with equal hashes. */
+    public static DocumentEntry createAddition(byte[] key, List<byte[]> items) {
+        items.sort(ITEM_ORDER);
+        List<byte[]> distinctItems = new ArrayList<>(items.size());
+        for (byte[] item : items) {
+            if (distinctItems.isEmpty() || ITEM_ORDER.compare(distinctItems.getLast(), item) != 0) {
+                distinctItems.add(item);
+            }
+        }
+        return new DocumentEntry(key, NO_HEADER, ByteString.EMPTY, List.of(), distinctItems);
+    }
+
+    public ByteString getKey() {
+        return UnsafeByteOperations.unsafeWrap(key);
+    }
+
+    boolean isWorkspaceDeletion() {
+        return Keys.isWorkspaceBoundary(getKey());
+    }
+
+    /** Returns true if the entry has no effect unless there is an older layer. */
+    public boolean isEmpty() {
+        return inheritedHashes.isEmpty() && items.isEmpty();
+    }
+
+    private boolean inheritsHash(ChunkHash hash) {
+        return Collections.binarySearch(inheritedHashes, hash, HASH_ORDER) >= 0;
+    }
+
+    /** Returns the entry that has the effect of {@code older} followed by this one. */
+    public DocumentEntry mergeWithOlder(DocumentEntry older) {
+        List<byte[]> mergedItems = new ArrayList<>(items);
+        for (byte[] item : older.items) {
+            if (version == NO_HEADER
+                    ? Collections.binarySearch(items, item, ITEM_ORDER) < 0
+                    : inheritsHash(DocumentEntry.getItemHash(item))) {
+                mergedItems.add(item);
+            }
+        }
+        mergedItems.sort(ITEM_ORDER);
+        DocumentEntry header = version == NO_HEADER ? older : this;
+        List<ChunkHash> remainingHashes = new ArrayList<>();
+        int itemIndex = 0;
+        for (ChunkHash hash : header.inheritedHashes) {
+            int order = -1;
+            while (itemIndex < mergedItems.size()
+                    && (order = HASH_ORDER.compare(DocumentEntry.getItemHash(mergedItems.get(itemIndex)), hash)) < 0) {
+                itemIndex++;
+            }
+            if (order != 0) {
+                remainingHashes.add(hash);
+            }
+        }
+        return new DocumentEntry(key, header.version, header.access, remainingHashes, mergedItems);
+    }
+
+    public long estimateHeapBytes() {
+        long sizeBytes = (long) FIXED_HEAP_BYTES
+                + key.length
+                + access.size()
+                + (long) ELEMENT_HEAP_BYTES * inheritedHashes.size();
+        for (byte[] item : items) {
+            sizeBytes += ELEMENT_HEAP_BYTES + item.length;
+        }
+        return sizeBytes;
+    }
+}

@@ -1,0 +1,62 @@
+package com.worthwise.extent;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Provides sections to one search, from the cache or in batches of reads. Their bytes are valid until it is closed. */
+public final class SectionReader implements AutoCloseable {
+    private final SegmentContext context;
+    private final double logRate;
+    private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
+    private final List<BlockRead> pendingReads = new ArrayList<>();
+    private final ReadBuffers.Allocator buffers;
+
+    /** {@code logRate} is a result of {@link SectionCache#recordSearch}. */
+    public SectionReader(SegmentContext context, double logRate) {
+        this.context = context;
+        this.logRate = logRate;
+        buffers = context.createAllocator();
+    }
+
+    /** Returns memory that holds {@code section} after {@link #readRequestedSections}. */
+    public MemorySegment requestSection(FileSection section) {
+        MemorySegment cached = findCachedSection(section);
+        if (cached != null) {
+            return cached;
+        }
+        pendingReads.add(new BlockRead(section, buffers));
+        return pendingReads.getLast().getBytes();
+    }
+
+    public @Nullable MemorySegment findCachedSection(FileSection section) {
+        SectionCache.CachedSection cached = context.cache.pinSection(section.createCacheKey(), logRate);
+        if (cached == null) {
+            return null;
+        }
+        pinnedSections.add(cached);
+        return cached.bytes;
+    }
+
+    /** Reads the requested sections that are not cached in one batch, and offers them to the cache. */
+    public void readRequestedSections() {
+        context.readBlocks(pendingReads);
+        for (BlockRead read : pendingReads) {
+            int sizeBytes = read.section.sizeBytes();
+            context.cache.offerSection(
+                    read.section.createCacheKey(),
+                    sizeBytes,
+                    target -> target.copyFrom(read.getBytes()),
+                    SectionCache.READ_COST_BYTES + sizeBytes,
+                    logRate);
+        }
+        pendingReads.clear();
+    }
+
+    @Override
+    public void close() {
+        pinnedSections.forEach(SectionCache.CachedSection::unpin);
+        buffers.close();
+    }
+}

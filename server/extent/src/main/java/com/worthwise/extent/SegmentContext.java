@@ -1,0 +1,170 @@
+package com.worthwise.extent;
+
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.FileRead;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+
+/** What the segments of all replicas of one store on one node share. Thread-safe. */
+public class SegmentContext {
+    private static final int MAX_QUEUED_LOAD_COUNT = 64;
+    private static final int LOAD_PART_BYTES = 448 << 10;
+    private static final long MIN_LONG_MERGE_BYTES = 256 << 20;
+
+    /** A load costs a read that no search needs, so it requires four times the search rate of a section just read. */
+    private static final double LOAD_MARGIN = 2;
+
+    public final Disk disk;
+    public final ExtentFormat format;
+    public final SectionCache cache;
+    public final ExtentMetrics metrics;
+    public final Executor backgroundExecutor;
+    public final long maxBufferBytes;
+    final Queue<ByteBuffer> idleLogBlocks;
+
+    /** The heap bytes of all {@link EntryBuffer}s. */
+    public final AtomicLong bufferBytes = new AtomicLong();
+
+    final List<LayerSet> replicaLayers = new CopyOnWriteArrayList<>();
+
+    /** One replica at a time rewrites all its segments, which bounds the temporary disk space and the write rate. */
+    final Semaphore collectionPermit = new Semaphore(1);
+
+    // A merge holds several MiB of heap. Short ones never wait for long ones, during which segments accumulate.
+    private final Semaphore shortMergePermits = new Semaphore(2, true);
+    private final Semaphore longMergePermits = new Semaphore(2, true);
+
+    private final ReadBuffers readBuffers = new ReadBuffers();
+    private final Executor loadExecutor;
+    private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
+
+    /** {@code cacheBytes} is off the heap, includes the directories, and may change. {@code maxBufferBytes} is on the heap. */
+    public SegmentContext(
+            Disk disk,
+            Executor backgroundExecutor,
+            Executor loadExecutor,
+            ExtentFormat format,
+            LongSupplier cacheBytes,
+            long maxBufferBytes,
+            ExtentMetrics metrics) {
+        this.disk = disk;
+        disk.getSpace().addUnflushedByteCounter(bufferBytes::get);
+        this.format = format;
+        cache = new SectionCache(() -> Math.max(0, cacheBytes.getAsLong() - metrics.directoryBytes.get()), metrics);
+        this.metrics = metrics;
+        this.backgroundExecutor = backgroundExecutor;
+        this.loadExecutor = loadExecutor;
+        this.maxBufferBytes = maxBufferBytes;
+
+        idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
+    }
+
+    /** Call it after {@code cacheBytes} has decreased. */
+    public void evictExcessSections() {
+        cache.evictExcess();
+    }
+
+    /** Call it after a replica's segments have changed. */
+    synchronized void recountDirectoryBytes() {
+        metrics.directoryBytes.set(replicaLayers.stream()
+                .flatMap(layers -> layers.getSegments().stream())
+                .mapToLong(segment -> segment.directory.getSizeBytes())
+                .sum());
+    }
+
+    Semaphore getMergePermits(long inputBytes) {
+        return inputBytes < MIN_LONG_MERGE_BYTES ? shortMergePermits : longMergePermits;
+    }
+
+    /** Loads a section in the background if saving each search {@code savedCost} justifies its memory. */
+    public void proposeLoad(FileSection section, double savedCost, double logRate) {
+        SectionCache.Key key = section.createCacheKey();
+        if (loadingKeys.size() >= MAX_QUEUED_LOAD_COUNT
+                || !isWorthLoading(section, savedCost, logRate)
+                || !loadingKeys.add(key)) {
+            return;
+        }
+        SegmentFile file = section.layout().file();
+        file.addReference();
+        loadExecutor.execute(() -> {
+            try {
+                if (isWorthLoading(section, savedCost, logRate)) {
+                    cache.offerSection(
+                            key, section.sizeBytes(), target -> loadSection(section, target), savedCost, logRate);
+                }
+            } catch (DiskException e) {
+                // The search, merge or scrub that needs these bytes reports the failure to the replica.
+                LoggerFactory.getLogger(SegmentContext.class).debug("cannot load a section: {}", e.getMessage());
+            } finally {
+                loadingKeys.remove(key);
+                file.releaseReference();
+            }
+        });
+    }
+
+    private boolean isWorthLoading(FileSection section, double savedCost, double logRate) {
+        return cache.isAdmissible(section.sizeBytes(), savedCost, logRate - LOAD_MARGIN)
+                && cache.mayPrefetchSection(section.sizeBytes(), logRate);
+    }
+
+    /** Reads in parts, because an array for a whole section would be a humongous object for the collector. */
+    private void loadSection(FileSection section, MemorySegment target) {
+        metrics.cacheLoadBytes.increment(section.sizeBytes());
+        for (int start = 0, end = 0; start < section.sizeBytes(); start = end) {
+            while (end < section.sizeBytes() && end - start < LOAD_PART_BYTES) {
+                end += section.layout().getBlockBytes(section.offset() + end);
+            }
+            try (ReadBuffers.Allocator buffers = createAllocator()) {
+                BlockRead read = new BlockRead(
+                        new FileSection(section.layout(), section.offset() + start, end - start), buffers);
+                readBlocks(List.of(read));
+                target.asSlice(start).copyFrom(read.getBytes());
+            }
+        }
+    }
+
+    public ReadBuffers.Allocator createAllocator() {
+        return readBuffers.new Allocator();
+    }
+
+    /** Performs {@code reads} as one batch, and verifies their checksums. */
+    public void readBlocks(List<BlockRead> reads) {
+        if (reads.isEmpty()) {
+            return;
+        }
+        List<FileRead> fileReads = new ArrayList<>(reads.size());
+        long byteCount = 0;
+        for (BlockRead read : reads) {
+            fileReads.add(new FileRead(
+                    read.section.layout().file().diskFile,
+                    read.section.offset(),
+                    ByteBuffer.wrap(read.array, read.arrayOffset, read.section.sizeBytes())));
+            byteCount += read.section.sizeBytes();
+        }
+        disk.readBatch(fileReads);
+        metrics.extentReads.increment(reads.size());
+        metrics.extentReadBytes.increment((double) byteCount);
+        for (int index = 0; index < reads.size(); index++) {
+            BlockRead read = reads.get(index);
+            if (fileReads.get(index).target().hasRemaining()) {
+                throw read.section
+                        .layout()
+                        .file()
+                        .createCorruption("a segment file is truncated", read.section.offset());
+            }
+            read.section.verifyBlocks(read.array, read.arrayOffset);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.worthwise.extent;
+
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.DiskFile;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An open segment file. It starts with one reference, which its {@link LayerSet} holds. Thread-safe. */
+public final class SegmentFile {
+    private static final String DIRECTORY = "/segments";
+
+    final long id;
+    public final String path;
+    final DiskFile diskFile;
+
+    /** Identifies the file in the {@link SectionCache}, which must not keep it reachable. */
+    final Object cacheToken = new Object();
+
+    /** Completes when the last reference is released. */
+    final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    /** Opens or creates the file with {@code id} in the database at {@code databasePath}. */
+    public SegmentFile(Disk disk, String databasePath, long id) {
+        this.id = id;
+        path = getDirectory(databasePath) + "/" + id;
+        diskFile = disk.openFile(path);
+    }
+
+    public static String getDirectory(String databasePath) {
+        return databasePath + DIRECTORY;
+    }
+
+    void addReference() {
+        referenceCount.incrementAndGet();
+    }
+
+    public void releaseReference() {
+        if (referenceCount.decrementAndGet() == 0) {
+            diskFile.close();
+            released.complete(null);
+        }
+    }
+
+    DiskException createCorruption(String reason, long offset) {
+        return new DiskException(DiskException.Kind.CORRUPT, reason + ": path=" + path + " offset=" + offset, null);
+    }
+}

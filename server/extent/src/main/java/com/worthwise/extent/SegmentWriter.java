@@ -1,0 +1,143 @@
+package com.worthwise.extent;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one part of a {@link Segment} from entries in key order. Documents with equal hashes share an extent. */
+public final class SegmentWriter {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    /** A torn write of a new part must not damage a block of the previous one. */
+    private static final int PART_ALIGNMENT_BYTES = 4096;
+
+    /** Bounds the dirty page cache, and with it the delay of other fsyncs. */
+    private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+
+    private final ExtentFormat format;
+    private final ExtentFormat.ItemEncoder encoder;
+    private final SegmentFile file;
+    private final long previousSizeBytes;
+
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private final ExtentDirectory.Builder directory = new ExtentDirectory.Builder();
+    private long bufferOffset;
+    private long syncedOffset;
+
+    /** Null at the start of a part, which can continue a workspace. */
+    private @Nullable ByteString lastWrittenWorkspaceKey;
+
+    // The extent that is being collected.
+    private final List<DocumentEntry> entries = new ArrayList<>();
+    private ByteString workspaceKey = ByteString.EMPTY;
+    private boolean deletesWorkspace;
+    private int itemCount;
+    private long documentBytes;
+
+    /** Appends to the first {@code previousSizeBytes} of {@code file}. */
+    public SegmentWriter(
+            ExtentFormat format, ExtentFormat.ItemEncoder encoder, SegmentFile file, long previousSizeBytes) {
+        this.format = format;
+        this.encoder = encoder;
+        this.file = file;
+        this.previousSizeBytes = previousSizeBytes;
+        bufferOffset = Math.ceilDiv(previousSizeBytes, PART_ALIGNMENT_BYTES) * PART_ALIGNMENT_BYTES;
+        syncedOffset = bufferOffset;
+    }
+
+    public void addEntry(DocumentEntry entry) {
+        ByteString entryWorkspaceKey = Keys.getWorkspaceKey(entry.getKey());
+        boolean endsWorkspace = !entryWorkspaceKey.equals(workspaceKey);
+        if (endsWorkspace
+                || (encoder.isFull(itemCount, documentBytes)
+                        && !haveEqualHashes(entry.getKey(), entries.getLast().getKey()))) {
+            writeExtent(endsWorkspace);
+            workspaceKey = entryWorkspaceKey;
+        }
+        if (entry.isWorkspaceDeletion()) {
+            deletesWorkspace = true;
+            return;
+        }
+        entries.add(entry);
+        itemCount += entry.items.size();
+        documentBytes += entry.key.length + entry.access.size() + (long) entry.inheritedHashes.size() * ChunkHash.BYTES;
+    }
+
+    /** Returns true if {@code key} has the workspace and the document hash of {@code documentKey}. */
+    public static boolean haveEqualHashes(ByteString key, ByteString documentKey) {
+        return key.startsWith(documentKey.substring(
+                0,
+                Math.min(documentKey.size(), Keys.getWorkspaceKey(documentKey).size() + Long.BYTES)));
+    }
+
+    /** Makes the part durable, and returns the size of the segment. */
+    public long finishPart() {
+        writeExtent(true);
+        byte[] directoryBlock = directory
+                .encodePart()
+                .concat(ByteString.copyFrom(new byte[Checksums.BYTES]))
+                .toByteArray();
+        writeBlock(directoryBlock);
+        byte[] footer = new byte[Segment.FOOTER_BYTES];
+        ByteBuffer.wrap(footer)
+                .putInt(directoryBlock.length)
+                .putLong(previousSizeBytes)
+                .putInt(format.getStoredFormat().getCurrentVersion());
+        writeBlock(footer);
+        drainBuffer(0);
+        return bufferOffset;
+    }
+
+    private void writeExtent(boolean endsWorkspace) {
+        if (entries.isEmpty() && !deletesWorkspace) {
+            return;
+        }
+        long offset = bufferOffset + buffer.position();
+        byte[] documents = StoredDocuments.encodeSection(workspaceKey.size(), entries);
+        writeBlock(documents);
+        long firstDocumentHash =
+                entries.isEmpty() || (lastWrittenWorkspaceKey != null && !lastWrittenWorkspaceKey.equals(workspaceKey))
+                        ? 0
+                        : DocumentList.getDocumentHash(entries.getFirst().getKey());
+        ExtentEntry.Layout layout = encoder.writeItems(workspaceKey, entries, endsWorkspace, this::writeBlock);
+        directory.addExtent(
+                workspaceKey,
+                new ExtentEntry(
+                        file, offset, firstDocumentHash, deletesWorkspace, itemCount, documents.length, layout));
+        lastWrittenWorkspaceKey = workspaceKey;
+        entries.clear();
+        deletesWorkspace = false;
+        itemCount = 0;
+        documentBytes = 0;
+    }
+
+    /** Sets the checksum at the end of {@code block}, and appends it. */
+    private void writeBlock(byte[] block) {
+        Checksums.writeChecksum(block, 0, block.length);
+
+        for (int offset = 0; offset < block.length; ) {
+            if (!buffer.hasRemaining()) {
+                drainBuffer(SYNC_INTERVAL_BYTES);
+            }
+            int count = Math.min(buffer.remaining(), block.length - offset);
+            buffer.put(block, offset, count);
+            offset += count;
+        }
+    }
+
+    private void drainBuffer(int maxUnsyncedBytes) {
+        file.diskFile.write(bufferOffset, buffer.flip());
+        bufferOffset += buffer.limit();
+        buffer.clear();
+        if (bufferOffset - syncedOffset > maxUnsyncedBytes) {
+            file.diskFile.sync();
+            file.diskFile.dropCachedPages();
+
+            syncedOffset = bufferOffset;
+        }
+    }
+}

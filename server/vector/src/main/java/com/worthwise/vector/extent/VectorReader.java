@@ -1,0 +1,55 @@
+package com.worthwise.vector.extent;
+
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.ExtentEntry;
+import com.worthwise.extent.ExtentFormat;
+import com.worthwise.index.VectorCodec;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the records of consecutive extents. */
+final class VectorReader implements ExtentFormat.ItemReader {
+    private final RecordCodec recordCodec;
+    private @Nullable Extent currentExtent;
+    private @Nullable MemorySegment signPlane;
+    private @Nullable MemorySegment secondPlane;
+    private byte[] record = {};
+
+    VectorReader(VectorCodec codec) {
+        recordCodec = new RecordCodec(codec);
+    }
+
+    @Override
+    public void enterExtent(int extentIndex, ExtentEntry extent) {
+        currentExtent = Extent.fromEntry(extent);
+        signPlane = null;
+        secondPlane = null;
+    }
+
+    @Override
+    public List<byte[]> readItems(DocumentList documents, int documentIndex, ExtentFormat.BlockSource blocks) {
+        Extent extent = Objects.requireNonNull(currentExtent);
+        if (signPlane == null && extent.hasPlanes() && (documentIndex == 0 || extent.layout() == Extent.Layout.SPLIT)) {
+            signPlane = readPlane(extent, Extent.Section.SIGN_PLANE, blocks);
+            secondPlane = readPlane(extent, Extent.Section.SECOND_PLANE, blocks);
+        }
+        int firstIndex = documents.getFirstItemIndex(documentIndex);
+        int endIndex = documents.getFirstItemIndex(documentIndex + 1);
+        record = record.length == extent.recordBytes() ? record : new byte[extent.recordBytes()];
+        List<byte[]> vectors = new ArrayList<>(endIndex - firstIndex);
+        for (int index = firstIndex; index < endIndex; index++) {
+            blocks.readBlock(extent.getRecordOffset(index), record);
+            vectors.add(recordCodec
+                    .decodeRecord(extent, record, index, signPlane, secondPlane)
+                    .clone());
+        }
+        return vectors;
+    }
+
+    private static MemorySegment readPlane(Extent extent, Extent.Section plane, ExtentFormat.BlockSource blocks) {
+        return MemorySegment.ofArray(blocks.readBlock(extent.getOffset(plane), new byte[extent.getSizeBytes(plane)]));
+    }
+}
