@@ -7,9 +7,11 @@ import com.worthwise.backup.job.JobRunner;
 import com.worthwise.backup.job.VectorRebuild;
 import com.worthwise.backup.operation.BackupOperations;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupReport;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ModelRecord;
@@ -26,7 +28,9 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.net.URI;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -42,6 +46,10 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     private final EventLoop loop;
     private @Nullable Tasks tasks;
     private volatile @Nullable BackupOperations operations;
+    private volatile @Nullable WitnessMonitor witness;
+
+    /** The controller's membership in the last heartbeat response, or empty if a heartbeat has failed since. */
+    private volatile Optional<GroupMembership> controllerMembership = Optional.empty();
 
     /** The controller's leader at the last heartbeat that was answered. */
     private volatile String leaderAddress = "";
@@ -62,6 +70,27 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         replicasByRole.put(role, replicas);
     }
 
+    /**
+     * Call it before {@link #start}. It completes with the controller's membership that the bucket has for this node's timeline.
+     * That is the default instance if there is none, or if the bucket does not respond within 10 s.
+     */
+    public CompletableFuture<GroupMembership> startWitness() {
+        List<Role> roles = node.controllerLink().getNode().getRolesList();
+        Optional<URI> url = context.getSettings().url();
+        if (url.isEmpty() || !(roles.contains(Role.LOG) || roles.contains(Role.GATEWAY))) {
+            return CompletableFuture.completedFuture(GroupMembership.getDefaultInstance());
+        }
+        WitnessMonitor monitor = new WitnessMonitor(
+                node.timeline(),
+                context.openSeparateBucket(url.get(), getTasks()),
+                context.getClock(),
+                () -> controllerMembership.filter(_ -> operations != null && operations.ownsBackup()));
+        witness = monitor;
+        node.timeline().setWitnessRefusalSource(monitor::describeRefusal);
+        loop.execute(monitor::start);
+        return monitor.fetchMembership();
+    }
+
     /** Loads the vectors of {@code range} from the cluster's own backup, if it has one, into a replica that is being rebuilt. */
     public CompletableFuture<Boolean> loadVectors(BackupReplica replica, KeyRange range) {
         return context.getSettings()
@@ -79,14 +108,10 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     public void start() {
         registerHandler(BackupMethods.RUN_JOB, job -> jobs.pollJob(getTasks(), job));
         registerHandler(
-                BackupMethods.GET_REPORT,
-                _ -> CompletableFuture.completedFuture(getOperations().createReport()));
+                BackupMethods.GET_REPORT, _ -> CompletableFuture.completedFuture(createReport(getOperations())));
         registerHandler(
-                BackupMethods.START_OPERATION,
-                request -> CompletableFuture.completedFuture(getOperations().startOperation(request)));
-        registerHandler(
-                BackupMethods.GET_OPERATION,
-                request -> CompletableFuture.completedFuture(getOperations().getOperation(request.getOperationId())));
+                BackupMethods.START_OPERATION, request -> getOperations().startOperation(request));
+        registerHandler(BackupMethods.GET_OPERATION, request -> getOperations().getOperation(request));
         registerGauge(
                 "worthwise.backup.lag.seconds",
                 "Age of the oldest acknowledged write that the backup can lack, at the controller's leader",
@@ -122,6 +147,34 @@ public final class BackupService implements RoleService, ControllerLink.Particip
                 loop.execute(this::updateLeadership);
             }
         }
+        controllerMembership = Optional.of(response.getControllerMembership());
+        WitnessMonitor monitor = witness;
+        if (monitor != null) {
+            loop.execute(monitor::compareTimelines);
+        }
+        if (response.getRestoreRunning()) {
+            loop.execute(() -> {
+                updateLeadership();
+                Optional.ofNullable(operations).ifPresent(BackupOperations::resumeRestores);
+            });
+        }
+    }
+
+    @Override
+    public void handleHeartbeatFailure() {
+        controllerMembership = Optional.empty();
+    }
+
+    private BackupReport createReport(BackupOperations current) {
+        BackupReport report = current.createReport();
+        String failure =
+                Optional.ofNullable(witness).map(WitnessMonitor::getFailure).orElse("");
+        return failure.isEmpty() || !report.getDetail().isEmpty()
+                ? report
+                : report.toBuilder()
+                        .setState(BackupReport.State.FAILING)
+                        .setDetail(failure)
+                        .build();
     }
 
     private void updateLeadership() {
@@ -167,7 +220,7 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     private void registerGauge(String name, String description, ToDoubleFunction<BackupReport> value) {
         Gauge.builder(name, () -> {
                     BackupOperations current = operations;
-                    return current == null ? 0 : value.applyAsDouble(current.createReport());
+                    return current == null ? 0 : value.applyAsDouble(createReport(current));
                 })
                 .description(description)
                 .register(node.environment().getMeterRegistry());

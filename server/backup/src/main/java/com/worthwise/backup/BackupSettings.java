@@ -22,7 +22,7 @@ public record BackupSettings(
         long baseBytesPerSecond) {
     private static final String URL_FORMS = "s3://BUCKET/PREFIX or file:///DIRECTORY";
 
-    private static final Setting<Optional<URI>> BACKUP_URL = new Setting<>(
+    public static final Setting<Optional<URI>> BACKUP_URL = new Setting<>(
             "backup.url",
             "",
             URL_FORMS,

@@ -186,6 +186,7 @@ final class ClusterBootstrap {
                 .setInitialize(ChangePartitionRequest.Initialize.newBuilder()
                         .setRange(planned.getRange())
                         .setRecoveryCount(planned.getRecoveryCount())
+                        .setAwaitsBackup(planned.getAwaitsBackup())
                         .addAllShards(planned.getShardsList()))
                 .build();
         GetPartitionRequest read = GetPartitionRequest.newBuilder()

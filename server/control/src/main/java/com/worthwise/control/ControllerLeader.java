@@ -141,6 +141,8 @@ final class ControllerLeader {
         if (knownVersion != context.state.getDirectoryVersion()) {
             response.setDirectory(createDirectory(knownVersion));
         }
+        response.setRestoreRunning(
+                node.getAddress().equals(context.getAddress()) && getRestores().hasRunningRestore());
         operations.findErasureRequest(heartbeat).ifPresent(response::setErasure);
         return CompletableFuture.completedFuture(response.build());
     }
@@ -170,6 +172,10 @@ final class ControllerLeader {
 
     CompletableFuture<OperationStatus> getOperation(GetOperationRequest request) {
         return context.readLinearizably(() -> operations.getStatus(request.getOperationId()));
+    }
+
+    RestoreRegistry getRestores() {
+        return new RestoreRegistry(context);
     }
 
     CompletableFuture<ApiKey> getApiKey(ApiKey request) {

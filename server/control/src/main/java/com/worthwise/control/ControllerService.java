@@ -10,6 +10,7 @@ import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GroupMembership;
@@ -64,6 +65,7 @@ public final class ControllerService implements RoleService {
     private final ControlMetrics metrics;
     private final SeedHistory seedHistory;
     private final SoleSeedGuard seedGuard;
+    private volatile GroupMembership witnessedMembership = GroupMembership.getDefaultInstance();
     private volatile @Nullable LocalReplicas<ControllerStateMachine> replicas;
 
     // Confined to the loop.
@@ -83,10 +85,24 @@ public final class ControllerService implements RoleService {
                 seedHistory);
     }
 
+    /** Returns true if the node has no history. */
+    public boolean needsWitness() {
+        return seedHistory.readMembership().getMembersCount() == 0;
+    }
+
+    /** Call it before {@link #start}. {@code membership} then stands in for a missing history. */
+    public void setWitnessedMembership(GroupMembership membership) {
+        // Every disk has at least the first membership, whose index is 1.
+        if (membership.getIndex() > 1) {
+            witnessedMembership = membership;
+        }
+    }
+
     @Override
     public void start() {
         haltIfMarkedAsLost();
-        host.observeControllerMembership(seedHistory.readMembership());
+        GroupMembership recorded = seedHistory.readMembership();
+        host.observeControllerMembership(recorded.getMembersCount() > 0 ? recorded : witnessedMembership);
         replicas = host.openControllerReplicas(new Factory(), seedGuard);
         context.timeline()
                 .setControllerTermSource(() -> getReplicas().listStatuses().stream()
@@ -107,6 +123,12 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.REPLACE_PARTITION, ControllerLeader::replacePartition);
         registerLeaderHandler(ControlMethods.READMIT_NODE, ControllerLeader::readmitNode);
         registerLeaderHandler(ControlMethods.REGISTER_NODE, ControllerLeader::registerNode);
+        registerLeaderHandler(
+                BackupMethods.SAVE_RESTORE,
+                (current, restore) -> current.getRestores().saveRestore(restore));
+        registerLeaderHandler(
+                BackupMethods.LIST_RUNNING_RESTORES,
+                (current, _) -> current.getRestores().listRunningRestores());
         Transport transport = environment.getTransport();
         transport.registerHandler(ControlMethods.LOCATE_PARTITION, this::locatePartition);
         transport.registerHandler(

@@ -136,6 +136,10 @@ final class ControllerState {
         return counters.getFoundingTimelineId();
     }
 
+    long getLastRecoveryMillis() {
+        return counters.getLastRecoveryMillis();
+    }
+
     EpochTable getEpochs() {
         return epochs;
     }
@@ -259,6 +263,7 @@ final class ControllerState {
                             .setApiKey(command.getApiKey().toBuilder().setRevoked(revoked)));
             next.setDirectoryVersion(index);
         }
+        next.setLastRecoveryMillis(Math.max(counters.getLastRecoveryMillis(), command.getRecoveryMillis()));
         if (counters.getFoundingTimelineId() == 0) {
             next.setFoundingTimelineId(command.getFoundingTimelineId());
         }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Starts operations, and runs those that the durable state lists as running. */
 final class OperationManager {
@@ -115,9 +116,13 @@ final class OperationManager {
     }
 
     List<OperationStatus> listRunningStatuses() {
-        return operations.keySet().stream()
-                .filter(operationId -> context.state.findOperation(operationId) != null)
-                .map(this::getStatus)
+        return Stream.concat(
+                        operations.keySet().stream()
+                                .filter(operationId -> context.state.findOperation(operationId) != null)
+                                .map(this::getStatus),
+                        context.state.getOperations().stream()
+                                .filter(OperationRecord::hasRestore)
+                                .map(OperationRecord::getStatus))
                 .filter(status -> status.getState() == OperationStatus.State.RUNNING)
                 .toList();
     }
@@ -201,7 +206,7 @@ final class OperationManager {
             return;
         }
         context.state.getOperations().stream()
-                .filter(ControllerState::isRunning)
+                .filter(record -> ControllerState.isRunning(record) && !record.hasRestore())
                 .sorted(Comparator.comparingLong(OperationRecord::getStartIndex))
                 .forEach(record ->
                         operations.computeIfAbsent(record.getStatus().getOperationId(), _ -> createOperation(record)));
@@ -226,9 +231,9 @@ final class OperationManager {
             case VERIFICATION -> new VerificationOperation(cluster, record);
             case COMPACTION -> new CompactionOperation(cluster, record);
             case DRAINED_ADDRESS -> new DrainOperation(cluster, record, this::listDrainingAddresses);
-            case KIND_NOT_SET ->
+            case RESTORE, KIND_NOT_SET ->
                 throw new IllegalStateException(
-                        "operation " + record.getStatus().getOperationId() + " has no kind");
+                        "operation " + record.getStatus().getOperationId() + " has kind=" + record.getKindCase());
         };
     }
 

@@ -7,10 +7,13 @@ import com.worthwise.control.planner.InitialPlacement;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.ReplacePartitionRequest;
+import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -65,16 +68,13 @@ final class PartitionReplacer {
                                     .thenApply(_ -> replacement
                                             .setNewPartitionId(parent.partitionId)
                                             .build()))
-                            .orElseGet(
-                                    () -> planEmptyPartition(lost, request.getRecoveredPartitionsList(), replacement));
+                            .orElseGet(() -> planEmptyPartition(lost, request, replacement));
                 });
     }
 
     /** Makes the plan durable. {@link ClusterBootstrap} then creates the partition, also under a later leader. */
     private CompletableFuture<PartitionReplacement> planEmptyPartition(
-            TrackedPartition lost,
-            List<PartitionLocation> recoveredLocations,
-            PartitionReplacement.Builder replacement) {
+            TrackedPartition lost, ReplacePartitionRequest request, PartitionReplacement.Builder replacement) {
         // The directory can predate a split whose child has survived.
         List<TrackedPartition> overlapping = partitions.listPartitions(lost.location.getRange());
         KeyRange range = overlapping.size() == 1
@@ -82,7 +82,7 @@ final class PartitionReplacer {
                 : KeyRanges.createRange(
                         lost.location.getRange().getStartKey(),
                         overlapping.get(1).location.getRange().getStartKey());
-        long highestEpoch = recoveredLocations.stream()
+        long highestEpoch = request.getRecoveredPartitionsList().stream()
                 .filter(location -> KeyRanges.isOverlapping(range, location.getRange()))
                 .mapToLong(PartitionLocation::getEpoch)
                 .reduce(lost.location.getEpoch(), Math::max);
@@ -93,6 +93,7 @@ final class PartitionReplacer {
                 .setPartitionId(lastId)
                 .setRange(range)
                 .setLostPartitionId(lost.partitionId)
+                .setAwaitsBackup(request.getSource() == ReplacePartitionRequest.Source.BACKUP)
                 .setRecoveryCount(Math.toIntExact(PartitionEpochs.getRecoveryCount(highestEpoch) + 1))
                 .addAllMembers(context.createReplicas(layout.addresses()));
         for (Role store : ShardTables.STORE_ROLES) {
@@ -104,14 +105,27 @@ final class PartitionReplacer {
                     ShardChanges.createShard(store, ++lastId, range, context.createReplicas(shard.addresses())));
         }
         LOGGER.warn("replacing partition {} by an empty one: range={}", lost.partitionId, KeyRanges.formatRange(range));
-        return context.proposeCommand(ControllerCommand.newBuilder().addPlannedPartitions(planned))
-                .thenApply(_ -> {
-                    // The plan of an earlier request takes precedence.
-                    context.state
-                            .findPlannedReplacement(lost.partitionId)
-                            .ifPresent(stored -> replacement.setNewPartitionId(stored.getPartitionId()));
-                    return replacement.setRange(range).setEmpty(true).build();
-                });
+        ControllerCommand.Builder command = ControllerCommand.newBuilder().addPlannedPartitions(planned);
+        if (planned.getAwaitsBackup()) {
+            replacement.setRestoreOperationId(BackupMethods.OPERATION_ID_PREFIX + "partition-" + lost.partitionId);
+            command.setStartedOperation(RestoreRegistry.createOperationRecord(RestoreRecord.newBuilder()
+                    .setStatus(OperationStatus.newBuilder()
+                            .setOperationId(replacement.getRestoreOperationId())
+                            .setKind("restore")
+                            .setDetail("creating the replacement of partition " + lost.partitionId))
+                    .setLostPartition(RestoreRecord.LostPartition.newBuilder()
+                            .setPartitionId(lost.partitionId)
+                            .setRange(range)
+                            .setRecoveryCount(planned.getRecoveryCount()))
+                    .build()));
+        }
+        return context.proposeCommand(command).thenApply(_ -> {
+            // The plan of an earlier request takes precedence.
+            context.state
+                    .findPlannedReplacement(lost.partitionId)
+                    .ifPresent(stored -> replacement.setNewPartitionId(stored.getPartitionId()));
+            return replacement.setRange(range).setEmpty(true).build();
+        });
     }
 
     private List<NodeView> listRunningNodes() {

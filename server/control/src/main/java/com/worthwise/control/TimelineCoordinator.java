@@ -148,6 +148,9 @@ final class TimelineCoordinator implements RecoveryAuthority {
                                     RandomIds.drawId(context.environment().createRandom()))
                             .build());
         }
+        if (context.timeline().hasBackup()) {
+            request.setSource(ReplacePartitionRequest.Source.BACKUP);
+        }
         return context.peerDiscovery()
                 .surveyNodes()
                 .thenApply(this::requireNoForeignLogNode)

@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.Timelines;
@@ -22,6 +23,8 @@ final class TimelineMonitor {
     private final NodeTimeline timeline;
     private final Set<String> calledAddresses = new HashSet<>();
     private final Set<String> foreignAddresses = new HashSet<>();
+    private long reportedUpgradeId;
+    private boolean proposingUpgradeId;
 
     TimelineMonitor(LeaderContext context, NodeRegistry registry, NodeTimeline timeline) {
         this.context = context;
@@ -30,7 +33,18 @@ final class TimelineMonitor {
     }
 
     TimelineStatus getStatus() {
-        return timeline.getStatus().toBuilder().setControllerRunning(true).build();
+        TimelineStatus.Builder status =
+                timeline.getStatus().toBuilder().setControllerRunning(true).clearLegacyController();
+        if (Timelines.isUpgraded(status.getTimeline())) {
+            status.setUpgradeId(context.state.getFoundingTimelineId());
+        }
+        if (status.getTimeline().equals(Timelines.INITIAL)) {
+            status.getLegacyControllerBuilder()
+                    .addAllAddresses(context.group.getMembership().listAddresses())
+                    .setTerm(context.group.getStatus().term())
+                    .setRecoveryMillis(context.state.getLastRecoveryMillis());
+        }
+        return status.build();
     }
 
     /** Returns true if the node at {@code address} has answered the last call from another timeline. */
@@ -51,10 +65,27 @@ final class TimelineMonitor {
         foreignAddresses.remove(heartbeat.getNode().getAddress());
         // A controller that has lost all of its disks continues the timeline of the nodes that report to it.
         timeline.initializeTimeline(heartbeat.getTimelineStatus().getTimeline());
+        reportedUpgradeId =
+                Math.max(reportedUpgradeId, heartbeat.getTimelineStatus().getUpgradeId());
         if (registry.isLivenessKnown()) {
             timeline.initializeTimeline(Timelines.createRoot(context.state.getFoundingTimelineId()));
+            proposeUpgradeIdIfAbsent();
         }
         timeline.observeStatus(heartbeat.getTimelineStatus());
+    }
+
+    private void proposeUpgradeIdIfAbsent() {
+        if (!proposingUpgradeId
+                && context.state.getFoundingTimelineId() == 0
+                && Timelines.isUpgraded(timeline.getTimeline())) {
+            proposingUpgradeId = true;
+            context.handleOutcome(
+                    context.proposeCommand(ControllerCommand.newBuilder()
+                            .setFoundingTimelineId(
+                                    reportedUpgradeId == 0 ? context.createRandomId() : reportedUpgradeId)),
+                    _ -> proposingUpgradeId = false,
+                    _ -> proposingUpgradeId = false);
+        }
     }
 
     void callSilentNodes() {

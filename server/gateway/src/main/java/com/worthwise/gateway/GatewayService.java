@@ -182,7 +182,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
             }
             permissions.requireScope(route.scope());
-            if (route.scope() != ApiKey.Scope.ADMIN) {
+            if (route.needsCurrentTimeline()) {
                 requireNoTimelineConflict();
             }
             ApiRequest apiRequest = new ApiRequest(request, route.extractParameters(path), route.acceptedInputs());
@@ -212,8 +212,9 @@ public final class GatewayService implements RoleService, HttpHandler {
                 .handle((result, failure) -> {
                     permit.release();
                     route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
-                    HttpResponse response =
-                            failure == null ? result : createErrorResponse(route, ApiException.fromFailure(failure));
+                    HttpResponse response = failure == null
+                            ? confirmTimeline(route, result)
+                            : createErrorResponse(route, ApiException.fromFailure(failure));
                     return AuditLog.recordResponse(route, uri, permissions, response);
                 });
     }
@@ -269,5 +270,13 @@ public final class GatewayService implements RoleService, HttpHandler {
         if (!conflict.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, conflict);
         }
+    }
+
+    /** A write that ends after the node has lost its right to serve can be missing in the cluster that continues. */
+    private HttpResponse confirmTimeline(Route route, HttpResponse response) {
+        String conflict = route.isWrite() ? context.timeline().describeConflict() : "";
+        return conflict.isEmpty()
+                ? response
+                : createErrorResponse(route, ApiException.ofUnknownOutcome(conflict, false));
     }
 }

@@ -31,6 +31,16 @@ record Route(
         CompletableFuture<HttpResponse> handleRequest(ApiRequest request, Permissions permissions);
     }
 
+    /** Returns true if a request changes documents, workspaces or API keys. */
+    boolean isWrite() {
+        return !method.equals("GET") && (scope == ApiKey.Scope.WRITE || segments.contains("keys"));
+    }
+
+    /** Returns false for the requests that an operator needs on a superseded cluster too. */
+    boolean needsCurrentTimeline() {
+        return scope != ApiKey.Scope.ADMIN || isWrite();
+    }
+
     /** Returns true if a request changes a whole workspace or the cluster. */
     boolean isAudited() {
         return !method.equals("GET")

@@ -7,6 +7,7 @@ import com.worthwise.control.SeedHistory;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
+import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.ControllerLink;
@@ -40,6 +41,8 @@ public final class Node {
     private final DirectoryCache directory;
     private final List<RoleService> services = new ArrayList<>();
     private final @Nullable GatewayService gateway;
+    private final BackupService backup;
+    private @Nullable ControllerService controller;
     private final NodeEraser eraser;
     private final LogStallMonitor stallMonitor;
     private final NodeEmbedders embedders;
@@ -67,12 +70,13 @@ public final class Node {
         stallMonitor = new LogStallMonitor(context);
         embedders = new NodeEmbedders(context);
         List<Role> roles = descriptor.getRolesList();
-        BackupService backup = new BackupService(
+        backup = new BackupService(
                 context, EmbedderSettings.describeModel(environment.getSettings()), objectStoreFactory);
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
-            services.add(new ControllerService(context, raftHost, seedHistory));
+            controller = new ControllerService(context, raftHost, seedHistory);
+            services.add(controller);
             LogService log = new LogService(context, raftHost);
             services.add(log);
             backup.addRole(Role.LOG, log::getBackupReplica);
@@ -113,6 +117,15 @@ public final class Node {
                                 Stream.of(unusedLogFiles, unusedStoreFiles, copiedFiles))
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    /** Call it before {@link #start}. A log node without a history waits here for the witness in its backup, for up to 10 s. */
+    public CompletableFuture<?> prepareStart() {
+        CompletableFuture<GroupMembership> witnessed = backup.startWitness();
+        ControllerService service = controller;
+        return service != null && service.needsWitness()
+                ? witnessed.thenAccept(service::setWitnessedMembership)
+                : CompletableFuture.completedFuture(true);
     }
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */

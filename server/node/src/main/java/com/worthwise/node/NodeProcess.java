@@ -118,6 +118,7 @@ public final class NodeProcess {
                 new StartSaturation(environment.getTimer(), ProcessResources::getCpuTime, descriptor.getCoreCount());
         NodeServer server = environment.startServer(
                 Addresses.resolveAddress(options.listenAddress()), new NodeEndpoints(environment, node, saturation));
+        node.prepareStart().join();
         node.start();
         ReserveFile.scheduleFill(environment);
         saturation.start();

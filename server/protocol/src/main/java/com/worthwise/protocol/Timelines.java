@@ -3,7 +3,10 @@ package com.worthwise.protocol;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.runtime.rpc.TimelineFilter;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -38,6 +41,44 @@ public final class Timelines {
                         .filter(id -> !ancestorIds.contains(id))
                         .distinct()
                         .toList())
+                .build();
+    }
+
+    /** Returns {@code timeline} with the same ID, but superseding {@code others} and all that those supersede. */
+    public static Timeline addAbandoned(Timeline timeline, Collection<Timeline> others) {
+        List<Long> knownIds = streamKnownIds(timeline).toList();
+        return timeline.toBuilder()
+                .addAllAbandonedIds(others.stream()
+                        .flatMap(Timelines::streamKnownIds)
+                        .filter(id -> !knownIds.contains(id))
+                        .distinct()
+                        .toList())
+                .build();
+    }
+
+    /** Returns true if a release without timelines founded the cluster of {@code timeline}. */
+    public static boolean isUpgraded(Timeline timeline) {
+        return streamLineage(timeline)
+                .anyMatch(id -> id == INITIAL.getTimelineId() || id == ABANDONED_BEFORE_UPGRADE.getTimelineId());
+    }
+
+    /**
+     * Exchanges the two IDs that all upgraded clusters share with {@code upgradeId} and its negation. It converts a node's timeline
+     * to that of a bucket, and back.
+     */
+    public static Timeline exchangeSharedIds(Timeline timeline, long upgradeId) {
+        Map<Long, Long> replacementsById = new HashMap<>();
+        replacementsById.put(INITIAL.getTimelineId(), upgradeId);
+        replacementsById.put(upgradeId, INITIAL.getTimelineId());
+        replacementsById.put(ABANDONED_BEFORE_UPGRADE.getTimelineId(), -upgradeId);
+        replacementsById.put(-upgradeId, ABANDONED_BEFORE_UPGRADE.getTimelineId());
+        UnaryOperator<Long> exchange = id -> replacementsById.getOrDefault(id, id);
+        return Timeline.newBuilder()
+                .setTimelineId(exchange.apply(timeline.getTimelineId()))
+                .addAllAncestorIds(
+                        timeline.getAncestorIdsList().stream().map(exchange).toList())
+                .addAllAbandonedIds(
+                        timeline.getAbandonedIdsList().stream().map(exchange).toList())
                 .build();
     }
 

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +39,6 @@ public final class NodeTimeline implements ControllerLink.Participant {
     /** Exceeds the timeout of a heartbeat, so that no response from the former timeline arrives afterwards. */
     private static final Duration ISOLATION_DELAY = Duration.ofSeconds(1);
 
-    /** Half of the terms that a forced recovery skips. Elections that exceed it only cause a needless adoption. */
-    private static final long MAX_ORDINARY_TERM_GAP = 5000;
-
     private final NodeEnvironment environment;
     private final PartitionRouter router;
     private volatile TimelineRecord record;
@@ -48,6 +46,11 @@ public final class NodeTimeline implements ControllerLink.Participant {
             _ -> CompletableFuture.completedFuture(true);
 
     private volatile LongSupplier controllerTermSource = () -> 0;
+    private volatile @Nullable Supplier<String> witnessRefusalSource;
+    private volatile Timeline bucketTimeline = Timeline.getDefaultInstance();
+
+    /** The status in the last heartbeat response. */
+    private TimelineStatus controllerStatus = TimelineStatus.getDefaultInstance();
 
     /** The timeline of an unrelated controller that calls this node while no other one answers it. */
     private volatile @Nullable Timeline unrelatedTimeline;
@@ -86,21 +89,55 @@ public final class NodeTimeline implements ControllerLink.Participant {
         return record.getTimeline();
     }
 
+    /** Declares that the cluster has a backup. {@code source} returns why its witness forbids serving now, or an empty string. */
+    public void setWitnessRefusalSource(Supplier<String> source) {
+        witnessRefusalSource = source;
+    }
+
+    public boolean hasBackup() {
+        return witnessRefusalSource != null;
+    }
+
+    /** Returns the timeline under IDs that no other cluster has, or the default instance until those are known. */
+    public Timeline getBucketTimeline() {
+        return bucketTimeline;
+    }
+
+    /** Returns the timeline that keeps this node from serving, under the IDs of {@link #getBucketTimeline}. */
+    public Timeline getConflictingBucketTimeline() {
+        return exchangeSharedIds(record.getConflictingTimeline(), record);
+    }
+
+    /** Records a conflict if {@code other}, which a bucket has, is another history of this cluster that is not superseded. */
+    public synchronized void observeBucketTimeline(Timeline other) {
+        if (Timelines.conflictsWith(bucketTimeline, other)) {
+            recordConflict(exchangeSharedIds(other, record));
+        }
+    }
+
     public synchronized TimelineStatus getStatus() {
-        return TimelineStatus.newBuilder()
+        boolean running = environment.getClock().getMonotonicMillis() < controllerRunningUntilMillis;
+        TimelineStatus.Builder status = TimelineStatus.newBuilder()
                 .setTimeline(record.getTimeline())
                 .setConflictingTimeline(record.getConflictingTimeline())
+                .setUpgradeId(record.getUpgradeId())
                 .setControllerTerm(controllerTermSource.getAsLong())
-                .setControllerRunning(environment.getClock().getMonotonicMillis() < controllerRunningUntilMillis)
-                .build();
+                .setControllerRunning(running);
+        if (running && controllerStatus.hasLegacyController()) {
+            status.setLegacyController(controllerStatus.getLegacyController());
+        }
+        return status.build();
     }
 
     /** Returns why this node must not serve clients, or an empty string. */
     public String describeConflict() {
+        // The witness records a conflict before it extends its lease, so it is asked first.
+        Supplier<String> source = witnessRefusalSource;
+        String witnessRefusal = source == null ? "" : source.get();
         TimelineRecord current = record;
         Timeline other = current.hasConflictingTimeline() ? current.getConflictingTimeline() : unrelatedTimeline;
         if (other == null) {
-            return "";
+            return witnessRefusal;
         }
         return "the node at " + environment.getAddress() + " is on timeline "
                 + Timelines.formatId(current.getTimeline())
@@ -119,13 +156,6 @@ public final class NodeTimeline implements ControllerLink.Participant {
         }
     }
 
-    /** Records a conflict if {@code other} supersedes this node's timeline. Heartbeats then carry it to the other nodes. */
-    public synchronized void observeTimeline(Timeline other) {
-        if (Timelines.supersedes(other, getTimeline())) {
-            recordConflict(other);
-        }
-    }
-
     /** Learns from the status of any other node. */
     public synchronized void observeStatus(TimelineStatus status) {
         Timeline other = status.getTimeline();
@@ -137,7 +167,9 @@ public final class NodeTimeline implements ControllerLink.Participant {
         } else if (!Timelines.areDifferent(getTimeline(), other)) {
             recordConflict(status.getConflictingTimeline());
         } else if (!status.getControllerRunning()) {
-            observeTimeline(other);
+            if (Timelines.supersedes(other, getTimeline())) {
+                recordConflict(other);
+            }
         } else if (Timelines.conflictsWith(getTimeline(), other)) {
             recordConflict(other);
         } else if (!Timelines.supersedes(getTimeline(), other)
@@ -162,7 +194,11 @@ public final class NodeTimeline implements ControllerLink.Participant {
         }
         controllerRunningUntilMillis = environment.getClock().getMonotonicMillis() + CONTROLLER_TIMEOUT_MILLIS;
         unrelatedTimeline = null;
+        controllerStatus = status;
         initializeTimeline(status.getTimeline());
+        if (status.getUpgradeId() != 0 && status.getUpgradeId() != record.getUpgradeId()) {
+            updateRecord(record.toBuilder().setUpgradeId(status.getUpgradeId()));
+        }
         observeStatus(status);
         // The directory of the join can have come from a controller replica that lagged.
         Set<Long> foreignIds = new TreeSet<>(record.getForeignPartitionIdsList());
@@ -172,19 +208,22 @@ public final class NodeTimeline implements ControllerLink.Participant {
         }
     }
 
-    /** An upgrade puts both sides of an earlier forced recovery on the initial timeline, where only their terms differ. */
     private boolean revealsLegacyRecovery(TimelineStatus status) {
-        if (joining
-                || !getTimeline().equals(Timelines.INITIAL)
-                || !status.getTimeline().equals(Timelines.INITIAL)) {
-            return false;
-        }
-        long ownTerm = controllerTermSource.getAsLong();
-        return ownTerm > 0 && status.getControllerTerm() - ownTerm > MAX_ORDINARY_TERM_GAP;
+        return !joining
+                && getTimeline().equals(Timelines.INITIAL)
+                && status.getTimeline().equals(Timelines.INITIAL)
+                && LegacyRecoveries.isAbandoned(getStatus(), status);
     }
 
+    private static Timeline exchangeSharedIds(Timeline timeline, TimelineRecord record) {
+        return record.getUpgradeId() == 0 ? timeline : Timelines.exchangeSharedIds(timeline, record.getUpgradeId());
+    }
+
+    /** Heartbeats then carry the conflict to the other nodes. */
     private void recordConflict(Timeline other) {
-        if (!joining && !record.hasConflictingTimeline() && Timelines.conflictsWith(getTimeline(), other)) {
+        boolean latest =
+                !record.hasConflictingTimeline() || Timelines.supersedes(other, record.getConflictingTimeline());
+        if (!joining && latest && Timelines.conflictsWith(getTimeline(), other)) {
             updateRecord(record.toBuilder().setConflictingTimeline(other));
             LOGGER.error("not serving: {}", describeConflict());
         }
@@ -229,6 +268,7 @@ public final class NodeTimeline implements ControllerLink.Participant {
         TimelineRecord joined = TimelineRecord.newBuilder()
                 .setTimeline(request.getTimeline())
                 .addAllForeignPartitionIds(foreignIds)
+                .setUpgradeId(record.getUpgradeId())
                 .build();
         TimelineFile.writeRecord(environment.getDisk(), joined);
         LOGGER.warn(
@@ -254,5 +294,8 @@ public final class NodeTimeline implements ControllerLink.Participant {
         router.setForeignPartitionIds(Set.copyOf(next.getForeignPartitionIdsList()));
         environment.getTransport().setTimelineId(next.getTimeline().getTimelineId());
         record = next;
+        bucketTimeline = next.getUpgradeId() == 0 && Timelines.isUpgraded(next.getTimeline())
+                ? Timeline.getDefaultInstance()
+                : exchangeSharedIds(next.getTimeline(), next);
     }
 }

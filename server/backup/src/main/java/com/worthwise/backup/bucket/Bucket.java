@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.runtime.rpc.RpcException;
@@ -17,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes the objects of one backup, within one scope of tasks. A missing or damaged object fails as REJECTED, with
@@ -25,6 +28,7 @@ import java.util.function.Supplier;
  * @param executor computes checksums and parses
  */
 public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor, Counter uploadedBytes) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Bucket.class);
     private static final int MAX_ATTEMPT_COUNT = 6;
 
     /** A listing takes this many names to find the newest manifest among foreign files. */
@@ -73,12 +77,47 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
 
     /** Returns the default instance if there is no manifest. */
     public CompletableFuture<BackupManifest> readNewestManifest() {
-        return listNames(ObjectNames.MANIFEST_PREFIX, "", LISTED_MANIFEST_COUNT)
-                .thenCompose(names -> names.stream()
-                        .filter(ObjectNames::isBackupObject)
-                        .findFirst()
-                        .map(name -> readManifest(ObjectNames.parseManifestSequence(name)))
-                        .orElseGet(() -> CompletableFuture.completedFuture(BackupManifest.getDefaultInstance())));
+        return findNewestSequence(ObjectNames.MANIFEST_PREFIX)
+                .thenCompose(sequence -> sequence == 0
+                        ? CompletableFuture.completedFuture(BackupManifest.getDefaultInstance())
+                        : readManifest(sequence));
+    }
+
+    /** Writes {@code record} unless its sequence is taken. Only a later read tells whether it is in effect. */
+    public CompletableFuture<?> offerWitness(WitnessRecord record) {
+        return createObject(
+                ObjectNames.getWitnessName(record.getSequence()),
+                ObjectCodec.encodeObject(ObjectCodec.FORMAT_VERSION, record.toByteString()));
+    }
+
+    /** Returns the default instance if there is no witness record. */
+    public CompletableFuture<WitnessRecord> readNewestWitness() {
+        return findNewestSequence(ObjectNames.WITNESS_PREFIX)
+                .thenCompose(sequence -> sequence == 0
+                        ? CompletableFuture.completedFuture(WitnessRecord.getDefaultInstance())
+                        : readWitnessAfter(WitnessRecord.newBuilder()
+                                .setSequence(sequence - 1)
+                                .build()));
+    }
+
+    /**
+     * Returns the last record that follows {@code known}, or {@code known}. A damaged record has only its sequence, so that the
+     * owner of the backup or a take-over can write the next one.
+     */
+    public CompletableFuture<WitnessRecord> readWitnessAfter(WitnessRecord known) {
+        long sequence = known.getSequence() + 1;
+        String name = ObjectNames.getWitnessName(sequence);
+        return callStore(() -> store.readObject(name))
+                .thenCompose(found -> found.isEmpty()
+                        ? CompletableFuture.completedFuture(known)
+                        : runOnExecutor(() ->
+                                        ObjectCodec.decodeObject(found.get(), WitnessRecord.parser(), url + "/" + name))
+                                .exceptionally(failure -> {
+                                    LOGGER.warn("ignoring a witness record: {}", Tasks.describeFailure(failure));
+                                    return WitnessRecord.getDefaultInstance();
+                                })
+                                .thenCompose(record -> readWitnessAfter(
+                                        record.toBuilder().setSequence(sequence).build())));
     }
 
     public CompletableFuture<List<String>> listNames(String prefix, String afterName, int maxCount) {
@@ -92,6 +131,16 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
     /** Runs {@code computation}, which may block, on the executor. */
     public <T> CompletableFuture<T> runOnExecutor(Supplier<T> computation) {
         return tasks.runStep(() -> CompletableFuture.supplyAsync(computation, executor));
+    }
+
+    /** Returns 0 if {@code prefix} has no object. */
+    private CompletableFuture<Long> findNewestSequence(String prefix) {
+        return listNames(prefix, "", LISTED_MANIFEST_COUNT)
+                .thenApply(names -> names.stream()
+                        .filter(ObjectNames::isBackupObject)
+                        .findFirst()
+                        .map(ObjectNames::parseSequence)
+                        .orElse(0L));
     }
 
     private CompletableFuture<?> createObject(String name, ByteString object) {

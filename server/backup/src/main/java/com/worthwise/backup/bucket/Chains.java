@@ -54,6 +54,10 @@ public final class Chains {
                 .toList();
     }
 
+    public static long findHighestVersion(List<ObjectChain> chains) {
+        return chains.stream().mapToLong(ObjectChain::getVersion).max().orElse(0);
+    }
+
     public static long sumBytes(List<ObjectChain> chains) {
         return chains.stream().mapToLong(ObjectChain::getTotalBytes).sum();
     }

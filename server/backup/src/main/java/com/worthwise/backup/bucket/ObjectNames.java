@@ -7,11 +7,12 @@ import java.util.regex.Pattern;
 /** The names of objects, relative to the backup's URL. */
 public final class ObjectNames {
     public static final String MANIFEST_PREFIX = "manifests/";
+    static final String WITNESS_PREFIX = "witness/";
     public static final String DATA_PREFIX = "data/";
 
     private static final long MAX_SEQUENCE = (1L << 40) - 1;
     private static final Pattern NAME =
-            Pattern.compile("manifests/[0-9a-f]{8}/[0-9a-f]{2}|data/[0-9a-f]{8}/[0-9a-f]{2}-[0-9a-f]{16}");
+            Pattern.compile("(manifests|witness)/[0-9a-f]{8}/[0-9a-f]{2}|data/[0-9a-f]{8}/[0-9a-f]{2}-[0-9a-f]{16}");
 
     private ObjectNames() {}
 
@@ -24,9 +25,13 @@ public final class ObjectNames {
         return MANIFEST_PREFIX + formatSequence(MAX_SEQUENCE - sequence);
     }
 
-    static long parseManifestSequence(String name) {
-        return MAX_SEQUENCE
-                - Long.parseLong(name.substring(MANIFEST_PREFIX.length()).replace("/", ""), 16);
+    static String getWitnessName(long sequence) {
+        return WITNESS_PREFIX + formatSequence(MAX_SEQUENCE - sequence);
+    }
+
+    /** {@code name} is that of a manifest or a witness record. */
+    static long parseSequence(String name) {
+        return MAX_SEQUENCE - Long.parseLong(name.substring(name.indexOf('/')).replace("/", ""), 16);
     }
 
     public static String getDataName(ObjectReference object) {

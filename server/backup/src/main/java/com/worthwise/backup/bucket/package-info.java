@@ -3,6 +3,7 @@
  *
  * <pre>
  * manifests/SEQUENCE      BackupManifest. The name inverts the sequence, so that a listing starts with the newest
+ * witness/SEQUENCE        WitnessRecord, named in the same way
  * data/SEQUENCE-OBJECT_ID DataObject, ObjectIndex or ApiKeyList
  * </pre>
  *

@@ -4,20 +4,16 @@ import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.ObjectChain;
-import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Timeline;
-import com.worthwise.routing.PartitionRouter;
-import com.worthwise.runtime.Futures;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +23,7 @@ public final class BackupCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long FLUSH_INTERVAL_MILLIS = 1000;
+    private static final int MAX_START_ROUND_COUNT = 10;
     private static final long MAX_FLUSH_FAILURE_MILLIS = 60_000;
 
     private final BackupContext context;
@@ -45,6 +42,11 @@ public final class BackupCoordinator {
     private long completeRoundNumber;
 
     private long flushedRoundNumber;
+    private BackupSession.HandOver handOver = new BackupSession.HandOver(0, Long.MAX_VALUE);
+    private long leaseEndMillis;
+
+    /** The replicas of a cluster that has just started can lack a leader or a state, so early failures are only retried. */
+    private int remainingStartRoundCount = MAX_START_ROUND_COUNT;
 
     public BackupCoordinator(BackupContext context, Bucket bucket) {
         this.context = context;
@@ -84,6 +86,12 @@ public final class BackupCoordinator {
                 .build();
     }
 
+    /** Returns true if the newest manifest that this coordinator has read is of the cluster's timeline. */
+    public boolean ownsBackup() {
+        return newest.getSequence() > 0
+                && newest.getTimeline().equals(context.getNode().timeline().getBucketTimeline());
+    }
+
     /** Completes with a message once a round that starts after this call is in a manifest, or fails after a minute of failures. */
     public CompletableFuture<String> flushBackup() {
         long requiredRoundNumber = roundNumber + 1;
@@ -112,7 +120,7 @@ public final class BackupCoordinator {
         return !foreign
                 && Chains.coversAllKeys(chains)
                 && chains.getFirst().getTimelineId()
-                        == context.getNode().timeline().getTimeline().getTimelineId();
+                        == context.getNode().timeline().getBucketTimeline().getTimelineId();
     }
 
     private long computeLagMillis(List<ObjectChain> chains) {
@@ -126,20 +134,25 @@ public final class BackupCoordinator {
     }
 
     private boolean isRoundDue() {
+        updateSuccessor();
+        boolean handsOver = !foreign
+                && handOver.successorTimelineId() != 0
+                && handOver.successorTimelineId() != newest.getSuccessorTimelineId();
+        boolean urgent = handsOver || flushedRoundNumber > completeRoundNumber || remainingStartRoundCount > 0;
         long elapsedMillis = context.getClock().getMonotonicMillis() - roundStartMillis;
-        return Timelines.isDefined(context.getNode().timeline().getTimeline())
+        return Timelines.isDefined(context.getNode().timeline().getBucketTimeline())
                 && !context.getNode().router().listRoutes().isEmpty()
                 && (roundNumber == 0
                         || flushedRoundNumber > roundNumber
                         || elapsedMillis >= context.getSettings().interval().toMillis()
-                        || (flushedRoundNumber > completeRoundNumber && elapsedMillis >= FLUSH_INTERVAL_MILLIS));
+                        || (urgent && elapsedMillis >= FLUSH_INTERVAL_MILLIS));
     }
 
     private CompletableFuture<Boolean> runRound() {
         roundNumber++;
         roundStartMillis = context.getClock().getMonotonicMillis();
         return refreshSession()
-                .thenCompose(current -> current.runRound(roundNumber)
+                .thenCompose(current -> current.runRound(roundNumber, handOver)
                         .thenCompose(offer -> refreshSession().thenApply(_ -> {
                             // A manifest counts only if it is the newest. A paused coordinator can create one whose
                             // sequence has expired.
@@ -157,51 +170,49 @@ public final class BackupCoordinator {
     /** Reads the newest manifest, and returns a session that continues it. Fails if another cluster owns the backup. */
     private CompletableFuture<BackupSession> refreshSession() {
         return bucket.readNewestManifest().thenCompose(manifest -> {
-            Timeline timeline = context.getNode().timeline().getTimeline();
+            Timeline timeline = context.getNode().timeline().getBucketTimeline();
             if (session != null && session.continuesAfter(manifest, timeline)) {
                 newest = manifest;
                 return CompletableFuture.completedFuture(session);
             }
             closeSession();
-            context.getNode().timeline().observeTimeline(manifest.getTimeline());
-            return ownsBackup(manifest, timeline).thenApply(owned -> {
-                foreign = !owned;
-                newest = manifest;
-                if (!owned) {
-                    throw Tasks.createRejection(
-                            bucket.url() + " holds the backup of another cluster, on timeline "
-                                    + Timelines.formatId(manifest.getTimeline())
-                                    + ". This cluster is not backed up: change backup.url, or continue that backup with `worthwise restore --take-over`");
-                }
-                session = new BackupSession(
-                        context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
-                return session;
-            });
+            context.getNode().timeline().observeBucketTimeline(manifest.getTimeline());
+            foreign = Timelines.areDifferent(timeline, manifest.getTimeline())
+                    && !Timelines.supersedes(timeline, manifest.getTimeline());
+            newest = manifest;
+            if (foreign) {
+                throw Tasks.createRejection(
+                        bucket.url() + " holds the backup of another cluster, on timeline "
+                                + Timelines.formatId(manifest.getTimeline())
+                                + ". This cluster is not backed up: change backup.url, or continue that backup with `worthwise restore --take-over`");
+            }
+            session = new BackupSession(
+                    context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
+            return CompletableFuture.completedFuture(session);
         });
     }
 
-    private CompletableFuture<Boolean> ownsBackup(BackupManifest manifest, Timeline timeline) {
-        Timeline owner = manifest.getTimeline();
-        boolean related = !Timelines.areDifferent(timeline, owner) || Timelines.supersedes(timeline, owner);
-        if (!related || !owner.equals(Timelines.INITIAL)) {
-            return CompletableFuture.completedFuture(related);
+    /** Notes when the cluster has learned of a successor, and which round first starts after all of its leases have ended. */
+    private void updateSuccessor() {
+        Timeline conflicting = context.getNode().timeline().getConflictingBucketTimeline();
+        long successorId =
+                Timelines.supersedes(conflicting, context.getNode().timeline().getBucketTimeline())
+                        ? conflicting.getTimelineId()
+                        : 0;
+        long nowMillis = context.getClock().getMonotonicMillis();
+        if (successorId != handOver.successorTimelineId()) {
+            handOver = new BackupSession.HandOver(successorId, Long.MAX_VALUE);
+            leaseEndMillis = nowMillis + WitnessMonitor.LEASE.toMillis();
+        } else if (successorId != 0 && handOver.lastRoundNumber() == Long.MAX_VALUE && nowMillis >= leaseEndMillis) {
+            handOver = new BackupSession.HandOver(successorId, roundNumber + 1);
         }
-        // Every cluster that an earlier release founded has that timeline, but replica IDs are random.
-        Set<Long> replicaIds = manifest.getPartitionsList().stream()
-                .flatMap(chain -> chain.getReplicaIdsList().stream())
-                .collect(Collectors.toSet());
-        PartitionRouter router = context.getNode().router();
-        return tasks.runStep(() -> Futures.collectResults(router.listRoutes().stream()
-                        .map(route -> router.resolveDescriptor(route)
-                                .exceptionally(_ -> PartitionDescriptor.getDefaultInstance()))
-                        .toList())
-                .thenApply(descriptors -> descriptors.stream()
-                        .flatMap(partition -> partition.getShardsList().stream())
-                        .flatMap(shard -> shard.getReplicasList().stream())
-                        .anyMatch(replica -> replicaIds.contains(replica.getReplicaId()))));
     }
 
     private void recordFailure(String newFailure) {
+        remainingStartRoundCount = foreign || newFailure.isEmpty() ? 0 : Math.max(0, remainingStartRoundCount - 1);
+        if (remainingStartRoundCount > 0) {
+            return;
+        }
         if (failure.isEmpty() && !newFailure.isEmpty()) {
             failureStartMillis = context.getClock().getMonotonicMillis();
             LOGGER.warn("the backup is failing: {}", newFailure);

@@ -7,6 +7,7 @@ import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.GetPartitionRequest;
@@ -101,8 +102,14 @@ final class BackupSession {
     /** A manifest that was offered to the bucket, and the last round whose exports are all in it. */
     record Offer(BackupManifest manifest, long completeRoundNumber) {}
 
+    /**
+     * @param successorTimelineId the timeline that has superseded the cluster, or 0
+     * @param lastRoundNumber the first round that starts after the cluster's last acknowledged write
+     */
+    record HandOver(long successorTimelineId, long lastRoundNumber) {}
+
     /** Runs the exports of one round, and offers the next manifest if every key has a chain. */
-    CompletableFuture<Optional<Offer>> runRound(long roundNumber) {
+    CompletableFuture<Optional<Offer>> runRound(long roundNumber, HandOver handOver) {
         retention.startPassIfDue(newest);
         long startMillis = context.getClock().getWallClockMillis();
         List<PartitionRoute> routes = context.getNode().router().listRoutes();
@@ -118,7 +125,7 @@ final class BackupSession {
                                                 tasks, ControlMethods.RESOLVE_MODEL, context.getModel())
                                         .thenCompose(model -> {
                                             Offer offer = new Offer(
-                                                    createManifest(keys, model),
+                                                    createManifest(keys, model, handOver),
                                                     Math.min(
                                                             partitions.getCompleteRoundNumber(),
                                                             vectors.getCompleteRoundNumber()));
@@ -153,8 +160,14 @@ final class BackupSession {
                                             .setReplicaId(partitionId)
                                             .setAddress(response.getLeaderAddress())
                                             .build())));
+                    // The empty shard of a lost partition's replacement must not displace the vectors that will fill
+                    // it.
+                    ObjectChain exported =
+                            partitions.findChain(partition.getRange().getStartKey());
+                    boolean replaced = exported != null
+                            && exported.getRecoveryCount() < PartitionEpochs.getRecoveryCount(partition.getEpoch());
                     for (ShardDescriptor shard : partition.getShardsList()) {
-                        if (shard.getStore() == Role.VECTOR) {
+                        if (shard.getStore() == Role.VECTOR && !replaced) {
                             // The owner comes first, because a follower can lack a vector that is embedded.
                             List<Replica> replicas = shard.getReplicasList().stream()
                                     .sorted(Comparator.comparing(
@@ -205,7 +218,7 @@ final class BackupSession {
                                 }));
     }
 
-    private BackupManifest createManifest(ObjectReference keys, ModelRecord model) {
+    private BackupManifest createManifest(ObjectReference keys, ModelRecord model, HandOver handOver) {
         BackupManifest.Builder manifest = BackupManifest.newBuilder()
                 .setSequence(newest.getSequence() + 1)
                 .setWriterId(writerId)
@@ -221,6 +234,9 @@ final class BackupSession {
                         .reduce(newest.getSequence(), Math::min))
                 .setOldestSequence(newest.getOldestSequence())
                 .setOldestTimeMillis(newest.getOldestTimeMillis());
+        if (partitions.getCompleteRoundNumber() >= handOver.lastRoundNumber()) {
+            manifest.setSuccessorTimelineId(handOver.successorTimelineId());
+        }
         BackupManifest oldest = newest.getSequence() == 0 ? manifest.build() : retention.getOldestRetained();
         if (oldest.getSequence() > manifest.getOldestSequence()) {
             manifest.setOldestSequence(oldest.getSequence()).setOldestTimeMillis(oldest.getTimeMillis());

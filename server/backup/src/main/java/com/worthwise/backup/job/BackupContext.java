@@ -96,6 +96,19 @@ public final class BackupContext {
         return new Bucket(url, storesByUrl.computeIfAbsent(url, storeFactory), tasks, executor, uploadedBytes);
     }
 
+    /** Opens {@code url} with threads and connections of its own, so that its small requests never wait behind data. */
+    public Bucket openSeparateBucket(URI url, Tasks tasks) {
+        return new Bucket(url, storeFactory.apply(url), tasks, Runnable::run, uploadedBytes);
+    }
+
+    /** Calls the controller's leader on this node. It fails as NOT_LEADER once the node is deposed. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocalController(
+            Tasks tasks, RpcMethod<Q, R> method, Q request) {
+        return tasks.runStep(() -> node.environment()
+                .getTransport()
+                .call(node.environment().getAddress(), method, request, LEADER_TIMEOUT));
+    }
+
     /** Makes an idempotent call to the leader of {@code group}. */
     public static <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
             Tasks tasks, ReplicaGroupClient group, RpcMethod<Q, R> method, Q request) {

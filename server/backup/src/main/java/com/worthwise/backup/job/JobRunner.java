@@ -128,7 +128,7 @@ public final class JobRunner {
             case FIND_DELETIONS ->
                 ReadJobs.findDeletions(bucket, request.getFindDeletions()).thenAccept(status::addAllWorkspaceKeys);
             case REPLAY_WORKSPACE ->
-                new WorkspaceReplay(context.getNode().router(), bucket, request.getReplayWorkspace(), progress)
+                new WorkspaceReplay(context.getNode(), bucket, request.getReplayWorkspace(), progress)
                         .replayWorkspace()
                         .thenAccept(status::mergeFrom);
             case KIND_NOT_SET -> throw Tasks.createRejection("the job has no kind");

@@ -39,7 +39,7 @@ public record VectorRebuild(BackupContext context, Bucket bucket, Permits permit
                         Chains.selectRange(
                                 Timelines.areRelated(
                                                 manifest.getTimeline(),
-                                                context.getNode().timeline().getTimeline())
+                                                context.getNode().timeline().getBucketTimeline())
                                         ? manifest.getVectorsList()
                                         : List.of(),
                                 range),

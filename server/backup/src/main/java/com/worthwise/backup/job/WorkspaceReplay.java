@@ -13,12 +13,11 @@ import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.DataObject;
-import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.ObjectReference;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRouter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +32,6 @@ import java.util.function.LongConsumer;
  * idempotent, and the fence admits no other writer, so a write with an unknown outcome is sent again.
  */
 final class WorkspaceReplay {
-    private static final long MAX_SCAN_BYTES = 32 << 20;
     private static final int MAX_OPERATION_COUNT = 256;
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int WRITE_CONCURRENCY = 4;
@@ -50,35 +48,31 @@ final class WorkspaceReplay {
     private final BackupJob.Load request;
     private final LongConsumer progress;
     private final ByteString workspaceKey;
-    private final BackupJobStatus.Builder counts = BackupJobStatus.newBuilder();
-    private KeyRange remainingRange;
+    private final WorkspaceScan scan;
 
-    WorkspaceReplay(PartitionRouter router, Bucket bucket, BackupJob.Load request, LongConsumer progress) {
-        this.router = router;
+    WorkspaceReplay(NodeContext node, Bucket bucket, BackupJob.Load request, LongConsumer progress) {
         this.bucket = bucket;
         this.request = request;
         this.progress = progress;
-        remainingRange = request.getChain().getRange();
-        workspaceKey = remainingRange.getStartKey();
+        router = node.router();
+        workspaceKey = request.getChain().getRange().getStartKey();
+        scan = new WorkspaceScan(
+                node.environment().getDisk(),
+                bucket.tasks().generateId(),
+                request.getChain().getRange());
     }
 
     /** Returns the document counts. It fails as REJECTED unless the workspace is live at the end of the chain. */
     CompletableFuture<BackupJobStatus> replayWorkspace() {
         return Chains.listDataObjects(bucket, request.getChain().getObjectsList(), _ -> true)
-                .thenCompose(objects -> bucket.tasks().repeatStep(() -> runPass(objects.reversed())))
-                .thenApply(_ -> counts.build());
-    }
-
-    /** Returns true if another pass is needed. */
-    private CompletableFuture<Boolean> runPass(List<ObjectReference> objects) {
-        WorkspaceScan scan = new WorkspaceScan(workspaceKey, remainingRange, MAX_SCAN_BYTES);
-        return ObjectPipeline.consumeObjects(
+                .thenCompose(objects -> ObjectPipeline.consumeObjects(
                         bucket,
-                        objects,
+                        objects.reversed(),
                         progress,
-                        object -> bucket.runOnExecutor(() -> createBatches(scan, object))
+                        object -> bucket.runOnExecutor(() -> createBatches(object))
                                 .thenCompose(batches ->
-                                        bucket.tasks().runForEach(batches, WRITE_CONCURRENCY, this::writeBatch)))
+                                        bucket.tasks().runForEach(batches, WRITE_CONCURRENCY, this::writeBatch))))
+                .whenComplete((_, _) -> bucket.executor().execute(scan::close))
                 .thenApply(_ -> {
                     WorkspaceState state = BackupDocuments.describeWorkspace(scan.getWorkspace());
                     if (state.getLatestVersion() == 0 || state.getDeleted()) {
@@ -87,25 +81,23 @@ final class WorkspaceReplay {
                                         ? " is deleted at this restore point: choose an earlier time"
                                         : " does not exist at this restore point"));
                     }
-                    counts.setDocumentCount(counts.getDocumentCount() + scan.countLiveDocuments())
-                            .setLostDocumentCount(counts.getLostDocumentCount() + scan.countLostDocuments());
-                    ByteString nextKey = scan.getRange().getEndKey();
-                    remainingRange =
-                            remainingRange.toBuilder().setStartKey(nextKey).build();
-                    return request.getRestoreId() != 0 && !nextKey.equals(remainingRange.getEndKey());
+                    return BackupJobStatus.newBuilder()
+                            .setDocumentCount(scan.getLiveDocumentCount())
+                            .setLostDocumentCount(scan.getLostDocumentCount())
+                            .build();
                 });
     }
 
-    private List<List<WriteOperation>> createBatches(WorkspaceScan scan, DataObject object) {
+    private List<List<WriteOperation>> createBatches(DataObject object) {
         List<List<WriteOperation>> batches = new ArrayList<>();
         long batchBytes = 0;
         for (DataBlock block : object.getBlocksList().reversed()) {
-            List<CopyBatch.Document> documents =
-                    scan.scanBatch(LogTables.parseMessage(CopyBatch.parser(), block.getRows()));
+            CopyBatch rows = LogTables.parseMessage(CopyBatch.parser(), block.getRows());
             if (request.getRestoreId() == 0) {
+                scan.scanWorkspaceRow(rows);
                 continue;
             }
-            for (CopyBatch.Document document : documents) {
+            for (CopyBatch.Document document : scan.scanBatch(rows)) {
                 if (batches.isEmpty()
                         || batches.getLast().size() == MAX_OPERATION_COUNT
                         || batchBytes >= MAX_REQUEST_BYTES) {

@@ -6,70 +6,68 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.BackupDocuments;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the blocks of a chain, from the newest to the oldest, that yields the last row of each document of one
  * workspace with all of its text. An increment omits the text that an earlier block has, so such a row waits for it.
  *
- * <p>The pass remembers the documents that it has seen. When they exceed {@code maxBytes}, it lowers its end key, and leaves
- * the rest to another pass. It can have yielded some of those already. For one thread at a time.
+ * <p>The pass remembers the documents that it has seen in a temporary database, so its memory does not grow with the workspace.
+ * It blocks on the disk, and is for one thread at a time.
  */
-final class WorkspaceScan {
-    private static final int ENTRY_OVERHEAD_BYTES = 100;
-    private static final ByteString YIELDED_TOMBSTONE = ByteString.EMPTY;
-    private static final ByteString YIELDED_DOCUMENT = ByteString.copyFrom(new byte[] {1});
-    private static final ByteString LOST_DOCUMENT = ByteString.copyFrom(new byte[] {2});
+final class WorkspaceScan implements AutoCloseable {
+    /** Each value is {@link #FINISHED}, or a serialized {@link CopyBatch.Document} that lacks text. */
+    private static final Table DOCUMENTS = new Table("scanned_documents", Table.Layout.WRITE_MOSTLY_VALUES);
 
-    private final ByteString workspaceKey;
-    private final long maxBytes;
+    private static final byte[] FINISHED = {};
 
-    /** Each value is one of the constants above, or a serialized {@link CopyBatch.Document} that lacks text. */
-    private final NavigableMap<ByteString, ByteString> documentsByKey = new TreeMap<>(Keys::compareKeys);
-
-    private KeyRange range;
+    private final Disk disk;
+    private final String path;
+    private final KeyRange range;
+    private @Nullable Database database;
     private WorkspaceRow workspace = WorkspaceRow.getDefaultInstance();
-    private long usedBytes;
+    private long liveDocumentCount;
+    private long incompleteDocumentCount;
+    private boolean closed;
 
-    WorkspaceScan(ByteString workspaceKey, KeyRange range, long maxBytes) {
-        this.workspaceKey = workspaceKey;
+    /** {@code range} has the keys of the workspace. A start of the node deletes the database, by the suffix of its path. */
+    WorkspaceScan(Disk disk, long scanId, KeyRange range) {
+        this.disk = disk;
         this.range = range;
-        this.maxBytes = maxBytes;
+        path = "workspace-scan-" + scanId + ".tmp";
+    }
+
+    /** Takes only the workspace's own row from {@code batch}. */
+    void scanWorkspaceRow(CopyBatch batch) {
+        if (workspace.getLatestVersion() == 0) {
+            batch.getWorkspacesList().stream()
+                    .filter(entry -> entry.getKey().equals(range.getStartKey()))
+                    .forEach(entry -> workspace = entry.getRow());
+        }
     }
 
     /** Returns the documents that {@code batch} completes. */
-    List<CopyBatch.Document> scanBatch(CopyBatch batch) {
-        if (workspace.getLatestVersion() == 0) {
-            batch.getWorkspacesList().stream()
-                    .filter(entry -> entry.getKey().equals(workspaceKey))
-                    .forEach(entry -> workspace = entry.getRow());
-        }
+    synchronized List<CopyBatch.Document> scanBatch(CopyBatch batch) {
+        scanWorkspaceRow(batch);
         List<CopyBatch.Document> completed = new ArrayList<>();
+        WriteBatch changes = new WriteBatch();
         for (CopyBatch.Document document : batch.getDocumentsList()) {
             if (KeyRanges.containsKey(range, document.getKey())
                     && document.getRow().getVersion() > workspace.getDeletedVersion()) {
-                scanDocument(document, completed);
+                scanDocument(document, completed, changes);
             }
         }
-        while (usedBytes > maxBytes && documentsByKey.size() > 1) {
-            Map.Entry<ByteString, ByteString> last = documentsByKey.pollLastEntry();
-            usedBytes -= ENTRY_OVERHEAD_BYTES
-                    + last.getKey().size()
-                    + last.getValue().size();
-            range = range.toBuilder().setEndKey(last.getKey()).build();
+        if (!changes.getMutations().isEmpty()) {
+            openDatabase().write(changes);
         }
         return completed;
-    }
-
-    /** Returns the keys that this pass covers. */
-    KeyRange getRange() {
-        return range;
     }
 
     /** Returns the default instance if the workspace was never written. */
@@ -77,37 +75,52 @@ final class WorkspaceScan {
         return workspace;
     }
 
-    long countLiveDocuments() {
-        return documentsByKey.values().stream().filter(YIELDED_DOCUMENT::equals).count();
+    long getLiveDocumentCount() {
+        return liveDocumentCount;
     }
 
     /** After the last batch, returns the number of documents that the log had lost when it was backed up. */
-    long countLostDocuments() {
-        return documentsByKey.values().stream()
-                .filter(value -> value.equals(LOST_DOCUMENT) || value.size() > 1)
-                .count();
+    long getLostDocumentCount() {
+        return incompleteDocumentCount;
     }
 
-    private void scanDocument(CopyBatch.Document document, List<CopyBatch.Document> completed) {
-        ByteString known = documentsByKey.get(document.getKey());
-        if (known != null && known.size() <= 1) {
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (database != null) {
+            database.close();
+            disk.deletePath(path);
+        }
+    }
+
+    private Database openDatabase() {
+        if (closed) {
+            throw new IllegalStateException("the scan of path=" + path + " is closed");
+        }
+        if (database == null) {
+            database = disk.openDatabase(path, List.of(DOCUMENTS));
+        }
+        return database;
+    }
+
+    /** A batch is of one snapshot, so it has each key once. */
+    private void scanDocument(CopyBatch.Document document, List<CopyBatch.Document> completed, WriteBatch changes) {
+        byte[] key = document.getKey().toByteArray();
+        byte[] known = openDatabase().getValue(DOCUMENTS, key);
+        if (known != null && known.length == 0) {
             return;
         }
         CopyBatch.Document merged = known == null
                 ? document
-                : BackupDocuments.addEarlierText(LogTables.parseMessage(CopyBatch.Document.parser(), known), document);
-        ByteString value;
-        if (merged.getRow().getLost()) {
-            value = LOST_DOCUMENT;
-        } else if (BackupDocuments.hasWholeText(merged)) {
+                : BackupDocuments.addEarlierText(
+                        LogTables.parseMessage(CopyBatch.Document.parser(), ByteString.copyFrom(known)), document);
+        incompleteDocumentCount += known == null ? 1 : 0;
+        boolean complete = !merged.getRow().getLost() && BackupDocuments.hasWholeText(merged);
+        if (complete) {
             completed.add(merged);
-            value = merged.getRow().hasHeader() ? YIELDED_DOCUMENT : YIELDED_TOMBSTONE;
-        } else {
-            value = merged.toByteString();
+            incompleteDocumentCount--;
+            liveDocumentCount += merged.getRow().hasHeader() ? 1 : 0;
         }
-        // The key is copied, because it shares the bytes of its batch.
-        documentsByKey.put(ByteString.copyFrom(document.getKey().toByteArray()), value);
-        usedBytes += value.size()
-                + (known == null ? ENTRY_OVERHEAD_BYTES + document.getKey().size() : -known.size());
+        changes.put(DOCUMENTS, key, complete || merged.getRow().getLost() ? FINISHED : merged.toByteArray());
     }
 }

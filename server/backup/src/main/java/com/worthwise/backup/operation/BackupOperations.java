@@ -1,15 +1,21 @@
 package com.worthwise.backup.operation;
 
+import com.google.protobuf.Empty;
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.continuous.BackupCoordinator;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.protocol.message.BackupReport;
+import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +37,16 @@ public final class BackupOperations {
     private final Map<String, OperationStatus.Builder> statusesById = new LinkedHashMap<>();
 
     /** The keys have no operation ID, so that a repeated command follows the operation that is running. */
-    private final Map<BackupOperationRequest, OperationStatus.Builder> runningByRequest = new HashMap<>();
+    private final Map<BackupOperationRequest, RunningOperation> runningByRequest = new HashMap<>();
+
+    private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
+
+    /** {@code stored} completes once a change of leader can no longer lose the operation. */
+    private record RunningOperation(OperationStatus.Builder status, CompletableFuture<?> stored) {
+        CompletableFuture<OperationStatus> getStatusOnceStored() {
+            return stored.thenApply(_ -> status.build());
+        }
+    }
 
     /** Starts the continuous backup, if one is configured. */
     public BackupOperations(BackupContext context, Tasks tasks) {
@@ -55,41 +70,132 @@ public final class BackupOperations {
         return coordinator == null ? BackupReport.getDefaultInstance() : coordinator.createReport();
     }
 
-    public OperationStatus getOperation(String operationId) {
-        OperationStatus.Builder status = statusesById.get(operationId);
-        if (status == null) {
-            throw Tasks.createRejection("operation " + operationId
-                    + " is unknown. If the controller's leader has changed, send its request again to continue it");
-        }
-        return status.build();
+    public boolean ownsBackup() {
+        return coordinator != null && coordinator.ownsBackup();
     }
 
-    /** Throws REJECTED if {@code request} is invalid. */
-    public OperationStatus startOperation(BackupOperationRequest request) {
+    /** Fails as REJECTED if the ID is unknown. The controller has the restores of earlier leaders. */
+    public CompletableFuture<OperationStatus> getOperation(GetOperationRequest request) {
+        OperationStatus.Builder status = statusesById.get(request.getOperationId());
+        return status != null
+                ? CompletableFuture.completedFuture(status.build())
+                : context.callLocalController(tasks, ControlMethods.GET_OPERATION, request);
+    }
+
+    /** Fails as REJECTED if {@code request} is invalid. A restore is durable on return. */
+    public CompletableFuture<OperationStatus> startOperation(BackupOperationRequest request) {
+        return request.hasRestore()
+                ? resumeRestores().thenCompose(_ -> startOrJoinOperation(request))
+                : startOrJoinOperation(request);
+    }
+
+    /** Runs every restore that the controller has stored, and that does not run here yet. */
+    public CompletableFuture<Boolean> resumeRestores() {
+        if (resumption.isDone()) {
+            resumption = context.callLocalController(
+                            tasks, BackupMethods.LIST_RUNNING_RESTORES, Empty.getDefaultInstance())
+                    .thenApply(records -> {
+                        records.getRestoresList().stream()
+                                .filter(record -> !statusesById.containsKey(
+                                        record.getStatus().getOperationId()))
+                                .forEach(record -> startRestore(record, true));
+                        return true;
+                    });
+        }
+        return resumption;
+    }
+
+    private CompletableFuture<OperationStatus> startOrJoinOperation(BackupOperationRequest request) {
         // A flush covers the writes before its own request, so it never joins an earlier one.
         BackupOperationRequest key = request.hasFlush()
                 ? request
                 : request.toBuilder().clearOperationId().build();
-        OperationStatus.Builder known = statusesById.getOrDefault(request.getOperationId(), runningByRequest.get(key));
+        RunningOperation running = runningByRequest.get(key);
+        if (running != null) {
+            return running.getStatusOnceStored();
+        }
+        OperationStatus.Builder known = statusesById.get(request.getOperationId());
         if (known != null) {
-            return known.build();
+            return CompletableFuture.completedFuture(known.build());
         }
         requireCapacity(request);
         OperationStatus.Builder status = OperationStatus.newBuilder().setOperationId(request.getOperationId());
-        CompletableFuture<String> outcome = runOperation(request, status);
-        statusesById.put(request.getOperationId(), status);
-        runningByRequest.put(key, status);
-        outcome.whenComplete((detail, failure) -> {
+        if (request.hasRestore()) {
+            validateRestore(request.getRestore());
+            return startRestore(
+                            RestoreRecord.newBuilder()
+                                    .setStatus(status.setKind("restore").setDetail("waiting to start"))
+                                    .setRequest(request.getRestore())
+                                    .build(),
+                            false)
+                    .getStatusOnceStored();
+        }
+        RunningOperation operation = new RunningOperation(status, CompletableFuture.completedFuture(true));
+        trackOperation(key, operation, describeOutcome(status, runOperation(request, status)));
+        return operation.getStatusOnceStored();
+    }
+
+    private RunningOperation startRestore(RestoreRecord record, boolean stored) {
+        OperationStatus.Builder status = record.getStatus().toBuilder();
+        BackupOperationRequest.Builder key = BackupOperationRequest.newBuilder();
+        if (record.hasRequest()) {
+            key.setRestore(record.getRequest());
+        } else {
+            key.setOperationId(status.getOperationId());
+        }
+        // A resent request can be that of a restore that has ended under an earlier leader.
+        StoredRestore restore = new StoredRestore(new RestoreCluster(context, tasks, status), record);
+        CompletableFuture<OperationStatus> saved =
+                stored ? CompletableFuture.completedFuture(record.getStatus()) : restore.saveStatus(record.getStatus());
+        RunningOperation operation = new RunningOperation(status, saved);
+        trackOperation(
+                key.build(),
+                operation,
+                saved.thenCompose(current -> current.getState() != OperationStatus.State.RUNNING
+                        ? CompletableFuture.completedFuture(current)
+                        : describeOutcome(status, restore.runRestore(this::openBucket))
+                                .thenCompose(restore::saveStatus)));
+        return operation;
+    }
+
+    private static CompletableFuture<OperationStatus> describeOutcome(
+            OperationStatus.Builder status, CompletableFuture<String> outcome) {
+        return outcome.handle((detail, failure) -> (failure == null
+                        ? status.clone()
+                                .setState(OperationStatus.State.SUCCEEDED)
+                                .setProgress(1)
+                                .setDetail(detail)
+                        : status.clone()
+                                .setState(OperationStatus.State.FAILED)
+                                .setDetail(Tasks.describeFailure(failure)))
+                .build());
+    }
+
+    /** If {@code outcome} fails, the controller has not stored it. The operation is forgotten, and resumes from its record. */
+    private void trackOperation(
+            BackupOperationRequest key, RunningOperation operation, CompletableFuture<OperationStatus> outcome) {
+        String operationId = operation.status().getOperationId();
+        statusesById.put(operationId, operation.status());
+        runningByRequest.put(key, operation);
+        outcome.whenComplete((status, failure) -> {
             runningByRequest.remove(key);
-            if (failure == null) {
-                status.setState(OperationStatus.State.SUCCEEDED).setProgress(1).setDetail(detail);
-            } else {
-                status.setState(OperationStatus.State.FAILED).setDetail(Tasks.describeFailure(failure));
+            if (failure != null) {
+                statusesById.remove(operationId);
+                return;
             }
-            LOGGER.info(
-                    "{} ended: operationId={} state={}", status.getKind(), status.getOperationId(), status.getState());
+            statusesById.put(operationId, status.toBuilder());
+            LOGGER.info("{} ended: operationId={} state={}", status.getKind(), operationId, status.getState());
         });
-        return status.build();
+    }
+
+    private void validateRestore(BackupOperationRequest.Restore restore) {
+        if (restore.getCancel()) {
+            return;
+        }
+        URI url = openBucket(restore.getUrl()).url();
+        if (restore.getTakeOver() && !context.getSettings().url().equals(Optional.of(url))) {
+            throw Tasks.createRejection("to take the backup over, this cluster needs the setting backup.url=" + url);
+        }
     }
 
     private void requireCapacity(BackupOperationRequest request) {
@@ -112,7 +218,6 @@ public final class BackupOperations {
     }
 
     private CompletableFuture<String> runOperation(BackupOperationRequest request, OperationStatus.Builder status) {
-        BackupOperationRequest.Restore restore = request.getRestore();
         return switch (request.getKindCase()) {
             case FLUSH -> {
                 status.setKind("backup_flush").setDetail("waiting for the next restore point");
@@ -125,17 +230,7 @@ public final class BackupOperations {
                                 new RestoreCluster(context, tasks, status.setKind("backup_verification")),
                                 openBucket(request.getVerifiedUrl()))
                         .verifyBackup();
-            case RESTORE -> {
-                RestoreCluster cluster = new RestoreCluster(context, tasks, status.setKind("restore"));
-                if (restore.getCancel()) {
-                    yield WorkspaceRestore.cancelRestore(cluster, restore.getTargetWorkspaceKey());
-                }
-                Bucket bucket = openBucket(restore.getUrl());
-                yield restore.getWorkspaceKey().isEmpty()
-                        ? new ClusterRestore(cluster, bucket, restore).restoreCluster()
-                        : new WorkspaceRestore(cluster, bucket, restore).restoreWorkspace();
-            }
-            case KIND_NOT_SET -> throw Tasks.createRejection("the request names no kind of operation");
+            case RESTORE, KIND_NOT_SET -> throw Tasks.createRejection("the request names no kind of operation");
         };
     }
 

@@ -2,27 +2,69 @@ package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.Timeline;
+import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.routing.NodeContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Makes this cluster the owner of a backup. It starts a timeline that supersedes the backup's, and repeats the newest restore
- * point under it. The former cluster stops serving when it reads that manifest.
+ * Makes this cluster the owner of a backup, in two steps. The claim is a witness record that supersedes the former cluster, which
+ * then stops serving and backs up its last writes. The second step starts a timeline here, and repeats the newest restore point
+ * under it.
  */
-record BackupTakeOver(RestoreCluster cluster, Bucket bucket) {
+final class BackupTakeOver {
     private static final Duration TIMELINE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** A former cluster that runs has stopped serving after this time, and has written a manifest within it. */
+    private static final long SILENCE_TIMEOUT_MILLIS =
+            WitnessMonitor.LEASE.plusSeconds(5).toMillis();
+
+    private final RestoreCluster cluster;
+    private final Bucket bucket;
+    private final NodeContext node;
+    private BackupManifest observed = BackupManifest.getDefaultInstance();
+    private long deadlineMillis;
+
+    BackupTakeOver(RestoreCluster cluster, Bucket bucket) {
+        this.cluster = cluster;
+        this.bucket = bucket;
+        node = cluster.context().getNode();
+    }
+
+    /** Returns true if this cluster is on the timeline of {@code newest}, or has started one that supersedes it. */
+    boolean hasTakenOver(BackupManifest newest) {
+        Timeline own = node.timeline().getBucketTimeline();
+        return own.getTimelineId() == newest.getTimeline().getTimelineId()
+                || Timelines.supersedes(own, newest.getTimeline());
+    }
+
+    /**
+     * Claims the backup, and completes once a former cluster that reaches the bucket has stopped serving.
+     *
+     * @param awaitsLastWrites true to wait also until that cluster has backed up every write that it has acknowledged
+     */
+    CompletableFuture<Boolean> stopFormerCluster(BackupManifest newest, boolean awaitsLastWrites) {
+        return cluster.tasks().repeatStep(() -> writeClaim(newest)).thenCompose(_ -> {
+            observed = newest;
+            deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
+            return cluster.tasks().repeatStep(() -> pollFormerCluster(awaitsLastWrites));
+        });
+    }
 
     CompletableFuture<Boolean> takeOverBackup() {
-        NodeContext node = cluster.context().getNode();
         return cluster.tasks()
                 .repeatStep(() -> RestorePoints.requireNewest(bucket).thenCompose(newest -> {
-                    Timeline timeline = node.timeline().getTimeline();
-                    if (timeline.equals(newest.getTimeline()) && !timeline.equals(Timelines.INITIAL)) {
+                    Timeline timeline = node.timeline().getBucketTimeline();
+                    if (timeline.equals(newest.getTimeline())) {
                         return CompletableFuture.completedFuture(false);
                     }
                     CompletableFuture<?> step = Timelines.supersedes(timeline, newest.getTimeline())
@@ -30,20 +72,80 @@ record BackupTakeOver(RestoreCluster cluster, Bucket bucket) {
                                     .setSequence(newest.getSequence() + 1)
                                     .setWriterId(cluster.tasks().generateId())
                                     .setTimeline(timeline)
+                                    .clearSuccessorTimelineId()
                                     .setTimeMillis(Math.max(
                                             newest.getTimeMillis() + 1,
                                             cluster.context().getClock().getWallClockMillis()))
                                     .build())
-                            : cluster.retryStep(() -> node.environment()
-                                    .getTransport()
-                                    .call(
-                                            node.environment().getAddress(),
-                                            TimelineMethods.START_TIMELINE,
-                                            StartTimelineRequest.newBuilder()
-                                                    .setSuperseded(newest.getTimeline())
-                                                    .build(),
-                                            TIMELINE_TIMEOUT));
+                            : bucket.readNewestWitness().thenCompose(witness -> startTimeline(witness, newest));
                     return step.thenApply(_ -> true);
                 }));
+    }
+
+    /** Returns true until the claim is the newest record. */
+    private CompletableFuture<Boolean> writeClaim(BackupManifest newest) {
+        return bucket.readNewestWitness().thenCompose(witness -> {
+            Timeline own = node.timeline().getBucketTimeline();
+            if (!Timelines.isDefined(own)) {
+                return cluster.tasks().waitFor(POLL_INTERVAL);
+            }
+            if (isOwnClaim(witness) && Timelines.supersedes(witness.getTimeline(), newest.getTimeline())) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return bucket.offerWitness(WitnessRecord.newBuilder()
+                            .setSequence(witness.getSequence() + 1)
+                            .setTakeOver(true)
+                            .setTimeline(
+                                    Timelines.addAbandoned(own, List.of(witness.getTimeline(), newest.getTimeline())))
+                            .build())
+                    .thenApply(_ -> true);
+        });
+    }
+
+    /** Returns true while the former cluster can be serving, or is writing manifests that lack some of its writes. */
+    private CompletableFuture<Boolean> pollFormerCluster(boolean awaitsLastWrites) {
+        long startMillis = getNowMillis();
+        return RestorePoints.requireNewest(bucket).thenCompose(newest -> {
+            if (awaitsLastWrites && newest.getSequence() != observed.getSequence()) {
+                deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
+                cluster.status()
+                        .setDetail("waiting until the former cluster has backed up its last writes. If `backup status`"
+                                + " is failing there, stop that cluster to continue without them");
+            }
+            observed = newest;
+            boolean stopped = newest.getSuccessorTimelineId()
+                    == node.timeline().getBucketTimeline().getTimelineId();
+            return stopped || startMillis >= deadlineMillis
+                    ? CompletableFuture.completedFuture(false)
+                    : cluster.tasks().waitFor(POLL_INTERVAL);
+        });
+    }
+
+    private CompletableFuture<?> startTimeline(WitnessRecord witness, BackupManifest newest) {
+        if (!isOwnClaim(witness)) {
+            throw Tasks.createRejection("timeline " + Timelines.formatId(witness.getTimeline())
+                    + " has taken the backup at " + bucket.url() + " over meanwhile");
+        }
+        // The claim has this cluster's ID, and every timeline that it has superseded.
+        Timeline superseded = Timelines.addAbandoned(newest.getTimeline(), List.of(witness.getTimeline()));
+        return cluster.retryStep(() -> node.environment()
+                .getTransport()
+                .call(
+                        node.environment().getAddress(),
+                        TimelineMethods.START_TIMELINE,
+                        StartTimelineRequest.newBuilder()
+                                .setSuperseded(superseded)
+                                .build(),
+                        TIMELINE_TIMEOUT));
+    }
+
+    private boolean isOwnClaim(WitnessRecord witness) {
+        return witness.getTakeOver()
+                && witness.getTimeline().getTimelineId()
+                        == node.timeline().getBucketTimeline().getTimelineId();
+    }
+
+    private long getNowMillis() {
+        return cluster.context().getClock().getMonotonicMillis();
     }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -62,13 +63,47 @@ final class BackupVerification {
                                     }));
                 })
                 .thenApply(_ -> {
-                    if (problemCount > 0) {
-                        throw Tasks.createRejection(
-                                "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems));
-                    }
+                    requireNoProblem();
                     return "all objects are intact. Restore points: " + manifestCount + ", objects: " + objectCount
                             + ", bytes: " + byteCount;
                 });
+    }
+
+    /** Checks the objects under {@code roots}, and fails with the names of the first missing or damaged ones. */
+    CompletableFuture<?> verifyObjects(List<ObjectReference> roots, Phase phase) {
+        List<String> found = new ArrayList<>();
+        return Chains.listDataObjects(bucket, roots, visitedObjects::add)
+                .thenCompose(objects -> checkInParallel(objects, found, phase.addPart(objects.size())))
+                .thenRun(() -> {
+                    recordProblems(found);
+                    requireNoProblem();
+                });
+    }
+
+    private void recordProblems(List<String> found) {
+        problemCount += found.size();
+        found.stream().limit(MAX_LISTED_PROBLEM_COUNT - problems.size()).forEach(problems::add);
+    }
+
+    private void requireNoProblem() {
+        if (problemCount > 0) {
+            throw Tasks.createRejection(
+                    "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems));
+        }
+    }
+
+    /** {@code progress} gets the number of objects that are checked. */
+    private CompletableFuture<Boolean> checkInParallel(
+            List<ObjectReference> objects, List<String> found, LongConsumer progress) {
+        AtomicLong checkedCount = new AtomicLong();
+        return cluster.tasks()
+                .runForEach(
+                        objects.stream()
+                                .gather(Gatherers.windowFixed(OBJECTS_PER_JOB))
+                                .toList(),
+                        RestoreCluster.CONCURRENCY,
+                        part -> checkObjects(part, found)
+                                .thenRun(() -> progress.accept(checkedCount.addAndGet(part.size()))));
     }
 
     private CompletableFuture<?> verifyBatch(long lastSequence) {
@@ -83,13 +118,7 @@ final class BackupVerification {
                         1,
                         read -> ReadJobs.recordRejection(
                                 read.thenCompose(manifest -> collectNewObjects(manifest, objects, found)), found::add))
-                .thenCompose(_ -> cluster.tasks()
-                        .runForEach(
-                                objects.stream()
-                                        .gather(Gatherers.windowFixed(OBJECTS_PER_JOB))
-                                        .toList(),
-                                RestoreCluster.CONCURRENCY,
-                                part -> checkObjects(part, found)))
+                .thenCompose(_ -> checkInParallel(objects, found, _ -> {}))
                 .thenCompose(_ -> found.isEmpty()
                         ? CompletableFuture.completedFuture(0L)
                         : bucket.readNewestManifest().thenApply(BackupManifest::getOldestSequence))
@@ -106,10 +135,7 @@ final class BackupVerification {
                     byteCount += objects.stream()
                             .mapToLong(ObjectReference::getSizeBytes)
                             .sum();
-                    problemCount += found.size();
-                    found.stream()
-                            .limit(MAX_LISTED_PROBLEM_COUNT - problems.size())
-                            .forEach(problems::add);
+                    recordProblems(found);
                 });
     }
 

@@ -14,17 +14,12 @@ import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.BackupOperationRequest;
-import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.ObjectChain;
-import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
-import com.worthwise.protocol.message.Role;
-import com.worthwise.protocol.message.StartOperationRequest;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,20 +27,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Fills a cluster that was never written. Versions are valid only in their own partition, so it first splits the cluster's
  * partitions at every boundary of the backup's. Every partition then refuses requests until all of them are loaded.
  */
 final class ClusterRestore {
-    /** More versions than the former cluster can have assigned after its newest restore point. */
-    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
-
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final BackupOperationRequest.Restore request;
+    private final BackupTakeOver takeOver;
     private final Set<String> revivedWorkspaceIds = new TreeSet<>();
     private BackupManifest newest = BackupManifest.getDefaultInstance();
     private BackupManifest point = BackupManifest.getDefaultInstance();
@@ -56,26 +47,29 @@ final class ClusterRestore {
         this.cluster = cluster;
         this.bucket = bucket;
         this.request = request;
+        takeOver = new BackupTakeOver(cluster, bucket);
     }
 
     /** Returns the operation's last detail. */
     CompletableFuture<String> restoreCluster() {
-        if (request.getTakeOver() && !cluster.context().getSettings().url().equals(Optional.of(bucket.url()))) {
-            throw Tasks.createRejection(
-                    "to take the backup over, this cluster needs the setting backup.url=" + bucket.url());
-        }
         cluster.startPhase("reading the manifest", 0, 0);
-        return RestorePoints.requireNewest(bucket)
-                .thenAccept(manifest -> newest = manifest)
-                .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
-                .thenCompose(partitions -> selectPoint(partitions).thenCompose(_ -> {
+        return readState()
+                .thenCompose(partitions -> request.getTakeOver() && !takeOver.hasTakenOver(newest)
+                        ? stopFormerCluster(partitions).thenCompose(_ -> readState())
+                        : CompletableFuture.completedFuture(partitions))
+                .thenCompose(partitions -> {
                     finishedEarlier = partitions.stream().allMatch(ClusterRestore::isFinished);
                     // No partition finishes before all are loaded.
                     return partitions.stream().anyMatch(ClusterRestore::isFinished)
                             ? takeOverIfRequested()
                             : loadCluster(partitions);
-                }))
-                .thenCompose(_ -> finishPartitions())
+                })
+                .thenCompose(_ -> createLoader()
+                        .finishPartitions(
+                                Math.max(
+                                        Chains.findHighestVersion(point.getPartitionsList()),
+                                        Chains.findHighestVersion(newest.getPartitionsList())),
+                                0))
                 .thenCompose(_ ->
                         cluster.waitForStores(KeyRanges.ALL_KEYS, cluster.startPhase("building the stores", 0.6, 1)))
                 .thenCompose(_ -> VectorRestore.unloadVectors(cluster, bucket, KeyRanges.ALL_KEYS))
@@ -84,15 +78,35 @@ final class ClusterRestore {
                         (finishedEarlier ? "the cluster had already been restored to " : "restored the cluster to ")
                                 + Instant.ofEpochMilli(point.getTimeMillis())
                                 + ", with every write that was acknowledged before "
-                                + Instant.ofEpochMilli(point.getPartitionsList().stream()
-                                        .mapToLong(ObjectChain::getCompleteMillis)
-                                        .min()
-                                        .orElseThrow())
+                                + createLoader().getCompleteTime()
                                 + (revivedWorkspaceIds.isEmpty()
                                         ? ""
                                         : ". It revives these workspaces, which were deleted later: "
                                                 + String.join(", ", revivedWorkspaceIds))
-                                + revivalWarning + describeFences());
+                                + revivalWarning + createLoader().describeFences());
+    }
+
+    /** Reads the newest manifest, selects the restore point, and returns the cluster's partitions. */
+    private CompletableFuture<List<RestoreStepResponse>> readState() {
+        return RestorePoints.requireNewest(bucket)
+                .thenAccept(manifest -> newest = manifest)
+                .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
+                .thenCompose(partitions -> selectPoint(partitions).thenApply(_ -> partitions));
+    }
+
+    /** The former cluster serves during the steps that can fail or take long without changing a document here. */
+    private CompletableFuture<Boolean> stopFormerCluster(List<RestoreStepResponse> partitions) {
+        PartitionLoader loader = createLoader();
+        CompletableFuture<?> prepared = partitions.stream().anyMatch(ClusterRestore::isFinished)
+                ? CompletableFuture.completedFuture(true)
+                : loader.checkObjects(request.getSkipVectors()).thenCompose(_ -> loader.splitPartitions(partitions));
+        return prepared.exceptionally(failure -> {
+                    throw Tasks.createRejection(Tasks.describeFailure(failure) + ". The backup was not taken over");
+                })
+                .thenCompose(_ -> {
+                    cluster.startPhase("stopping the former cluster", 0.05, 0.05);
+                    return takeOver.stopFormerCluster(newest, !request.hasTimeMillis());
+                });
     }
 
     private static boolean isFinished(RestoreStepResponse partition) {
@@ -142,8 +156,7 @@ final class ClusterRestore {
     private boolean takesOverOutdatedPoint() {
         return request.getTakeOver()
                 && !request.hasTimeMillis()
-                && !newest.getTimeline()
-                        .equals(cluster.context().getNode().timeline().getTimeline())
+                && !takeOver.hasTakenOver(newest)
                 && point.getPartitionsList().stream()
                         .anyMatch(
                                 restored -> Chains.selectRange(newest.getPartitionsList(), restored.getRange()).stream()
@@ -151,15 +164,19 @@ final class ClusterRestore {
     }
 
     private CompletableFuture<Boolean> loadCluster(List<RestoreStepResponse> partitions) {
-        return splitPartitions(partitions)
+        PartitionLoader loader = createLoader();
+        return loader.splitPartitions(partitions)
                 .thenCompose(_ -> beginPartitions())
                 .thenCompose(_ -> takeOverIfRequested()
                         .thenCompose(_ -> restoreModel())
-                        .thenCompose(_ -> new PartitionLoader(cluster, bucket, point)
-                                .loadRange(
-                                        KeyRanges.ALL_KEYS,
-                                        request.getSkipVectors(),
-                                        cluster.startPhase("loading the log and the vectors", 0.05, 0.6)))
+                        .thenCompose(_ -> {
+                            Phase phase = cluster.startPhase("loading the log and the vectors", 0.05, 0.6);
+                            return CompletableFuture.allOf(
+                                    loader.loadRows(phase),
+                                    request.getSkipVectors()
+                                            ? CompletableFuture.completedFuture(true)
+                                            : loader.loadVectors(phase));
+                        })
                         .thenCompose(_ -> restoreApiKeys())
                         .exceptionally(failure -> {
                             throw Tasks.createRejection(
@@ -168,55 +185,21 @@ final class ClusterRestore {
                         }));
     }
 
-    private CompletableFuture<?> splitPartitions(List<RestoreStepResponse> partitions) {
-        Set<ByteString> splitKeys = new LinkedHashSet<>();
-        point.getPartitionsList()
-                .forEach(chain -> splitKeys.add(chain.getRange().getStartKey()));
-        partitions.forEach(partition ->
-                splitKeys.remove(partition.getPartition().getRange().getStartKey()));
-        if (splitKeys.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
-        }
-        cluster.startPhase("creating the backup's partitions", 0.01, 0.05);
-        String operationId = "restore-split-" + cluster.tasks().generateId();
-        return cluster.callController(
-                        ControlMethods.START_OPERATION,
-                        StartOperationRequest.newBuilder()
-                                .setOperationId(operationId)
-                                .setSplit(StartOperationRequest.Split.newBuilder()
-                                        .setStore(Role.LOG)
-                                        .addAllSplitKeys(splitKeys))
-                                .build())
-                .thenCompose(_ -> cluster.waitUntil(() -> cluster.callController(
-                                ControlMethods.GET_OPERATION,
-                                GetOperationRequest.newBuilder()
-                                        .setOperationId(operationId)
-                                        .build())
-                        .thenApply(split -> {
-                            if (split.getState() == OperationStatus.State.FAILED) {
-                                throw Tasks.createRejection(
-                                        "cannot create the backup's partitions: " + split.getDetail());
-                            }
-                            return split.getState() == OperationStatus.State.SUCCEEDED;
-                        })));
-    }
-
     /** If a client has written meanwhile, the partitions that have begun serve again. */
     private CompletableFuture<?> beginPartitions() {
-        RestoreStep.Builder begin = createStep().setBeginSequence(point.getSequence());
+        RestoreStep.Builder begin = createLoader().createStep().setBeginSequence(point.getSequence());
         return cluster.applyStepToRange(KeyRanges.ALL_KEYS, begin)
                 .exceptionallyCompose(failure -> Tasks.isRejection(failure)
                         ? cluster.applyStepToRange(
-                                        KeyRanges.ALL_KEYS, createStep().setAbort(true))
+                                        KeyRanges.ALL_KEYS,
+                                        createLoader().createStep().setAbort(true))
                                 .thenCompose(_ -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** The partitions refuse exports while they load, so the backup never gets a restore point of the empty cluster. */
     private CompletableFuture<Boolean> takeOverIfRequested() {
-        return request.getTakeOver()
-                ? new BackupTakeOver(cluster, bucket).takeOverBackup()
-                : CompletableFuture.completedFuture(true);
+        return request.getTakeOver() ? takeOver.takeOverBackup() : CompletableFuture.completedFuture(true);
     }
 
     private CompletableFuture<?> restoreModel() {
@@ -238,19 +221,6 @@ final class ClusterRestore {
                 .thenCompose(_ -> cluster.tasks()
                         .runForEach(
                                 keysById.values(), 16, key -> cluster.callController(ControlMethods.PUT_API_KEY, key)));
-    }
-
-    private CompletableFuture<?> finishPartitions() {
-        long highestVersion = Stream.of(point, newest)
-                .flatMap(manifest -> manifest.getPartitionsList().stream())
-                .mapToLong(ObjectChain::getVersion)
-                .max()
-                .orElseThrow();
-        return cluster.applyStepToRange(
-                KeyRanges.ALL_KEYS,
-                createStep()
-                        .setFinishVersion(highestVersion + SKIPPED_VERSION_COUNT)
-                        .addAllFences(listFences()));
     }
 
     /** The later objects can be the reason for an earlier restore point, so their damage only makes the list incomplete. */
@@ -297,20 +267,7 @@ final class ClusterRestore {
         });
     }
 
-    private List<RestoreState.WorkspaceFence> listFences() {
-        return point.getPartitionsList().stream()
-                .flatMap(chain -> Chains.listFences(chain).stream())
-                .toList();
-    }
-
-    private String describeFences() {
-        return listFences().stream()
-                .map(fence -> ". Workspace " + Keys.getWorkspaceId(fence.getWorkspaceKey())
-                        + " was being restored then, and refuses requests until that is repeated or cancelled")
-                .collect(Collectors.joining());
-    }
-
-    private RestoreStep.Builder createStep() {
-        return RestoreStep.newBuilder().setRestoreId(point.getWriterId());
+    private PartitionLoader createLoader() {
+        return new PartitionLoader(cluster, bucket, point, KeyRanges.ALL_KEYS);
     }
 }

@@ -4,32 +4,120 @@ import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreState;
+import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.StartOperationRequest;
+import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Loads chains into partitions that have begun a restore, and makes them serve. */
-record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest point) {
-    /** Loads the rows of {@code range}, and its vectors unless {@code skipsVectors}. Each partition is inside one chain. */
-    CompletableFuture<?> loadRange(KeyRange range, boolean skipsVectors, Phase phase) {
-        return CompletableFuture.allOf(
-                cluster.tasks()
-                        .runForEach(
-                                Chains.selectRange(point.getPartitionsList(), range),
-                                RestoreCluster.CONCURRENCY,
-                                chain -> loadChain(chain, phase)),
-                VectorRestore.loadVectors(
-                        cluster,
-                        bucket,
-                        skipsVectors ? List.of() : point.getVectorsList(),
-                        range,
-                        ByteString.EMPTY,
-                        phase));
+/** The steps that fill the partitions of {@code range} from the restore point {@code point}. Each can be repeated. */
+record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest point, KeyRange range) {
+    /** More versions than a partition can have assigned after its newest restore point. */
+    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+
+    /** Reads every object that a load needs, and fails with the names of those that are missing or damaged. */
+    CompletableFuture<?> checkObjects(boolean skipsVectors) {
+        BackupManifest.Builder needed = point.toBuilder().clearPartitions().addAllPartitions(listChains());
+        return new BackupVerification(cluster, bucket)
+                .verifyObjects(
+                        Chains.listRoots((skipsVectors ? needed.clearVectors() : needed).build()),
+                        cluster.startPhase("checking the objects", 0, 0.03));
+    }
+
+    /** Splits {@code partitions} at every boundary of the chains, because versions are valid only in their own partition. */
+    CompletableFuture<?> splitPartitions(List<RestoreStepResponse> partitions) {
+        Set<ByteString> splitKeys = new LinkedHashSet<>();
+        listChains().forEach(chain -> splitKeys.add(chain.getRange().getStartKey()));
+        partitions.forEach(partition ->
+                splitKeys.remove(partition.getPartition().getRange().getStartKey()));
+        if (splitKeys.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        cluster.startPhase("creating the backup's partitions", 0.03, 0.05);
+        String operationId = "restore-split-" + cluster.tasks().generateId();
+        return cluster.callController(
+                        ControlMethods.START_OPERATION,
+                        StartOperationRequest.newBuilder()
+                                .setOperationId(operationId)
+                                .setSplit(StartOperationRequest.Split.newBuilder()
+                                        .setStore(Role.LOG)
+                                        .addAllSplitKeys(splitKeys))
+                                .build())
+                .thenCompose(_ -> cluster.waitUntil(() -> cluster.callController(
+                                ControlMethods.GET_OPERATION,
+                                GetOperationRequest.newBuilder()
+                                        .setOperationId(operationId)
+                                        .build())
+                        .thenApply(split -> {
+                            if (split.getState() == OperationStatus.State.FAILED) {
+                                throw Tasks.createRejection(
+                                        "cannot create the backup's partitions: " + split.getDetail());
+                            }
+                            return split.getState() == OperationStatus.State.SUCCEEDED;
+                        })));
+    }
+
+    /** Loads the rows into partitions that have begun the restore. Each is inside one chain. */
+    CompletableFuture<Boolean> loadRows(Phase phase) {
+        return cluster.tasks().runForEach(listChains(), RestoreCluster.CONCURRENCY, chain -> loadChain(chain, phase));
+    }
+
+    CompletableFuture<Boolean> loadVectors(Phase phase) {
+        return VectorRestore.loadVectors(cluster, bucket, point.getVectorsList(), range, ByteString.EMPTY, phase)
+                .thenApply(_ -> true);
+    }
+
+    /** Makes the partitions serve, with versions above {@code minVersion} and far above {@code highestKnownVersion}. */
+    CompletableFuture<?> finishPartitions(long highestKnownVersion, long minVersion) {
+        return cluster.applyStepToRange(
+                range,
+                createStep()
+                        .setFinishVersion(Math.max(minVersion, highestKnownVersion + SKIPPED_VERSION_COUNT))
+                        .addAllFences(listFences()));
+    }
+
+    RestoreStep.Builder createStep() {
+        return RestoreStep.newBuilder().setRestoreId(point.getWriterId());
+    }
+
+    /** Returns the time before which every acknowledged write is in the chains. */
+    Instant getCompleteTime() {
+        return Instant.ofEpochMilli(listChains().stream()
+                .mapToLong(ObjectChain::getCompleteMillis)
+                .min()
+                .orElseThrow());
+    }
+
+    String describeFences() {
+        return listFences().stream()
+                .map(fence -> ". Workspace " + Keys.getWorkspaceId(fence.getWorkspaceKey())
+                        + " was being restored then, and refuses requests until that is repeated or cancelled")
+                .collect(Collectors.joining());
+    }
+
+    private List<ObjectChain> listChains() {
+        return Chains.selectRange(point.getPartitionsList(), range);
+    }
+
+    private List<RestoreState.WorkspaceFence> listFences() {
+        return listChains().stream()
+                .flatMap(chain -> Chains.listFences(chain).stream())
+                .toList();
     }
 
     /** It lists the partitions again after each load, because a split leaves a child that has only a part of the rows. */

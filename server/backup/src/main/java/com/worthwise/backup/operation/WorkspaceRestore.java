@@ -25,6 +25,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * Restores one workspace through the log, under new versions. It reads every object once before it changes anything. It then
@@ -34,6 +35,7 @@ final class WorkspaceRestore {
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final BackupOperationRequest.Restore request;
+    private final LongFunction<CompletableFuture<?>> fenceRecorder;
     private final ByteString targetKey;
     private final KeyRange targetRange;
     private final long restoreId;
@@ -41,7 +43,13 @@ final class WorkspaceRestore {
     /** The deletion has a fence of its own, so that a delayed resend of it cannot apply after the documents. */
     private final long deletionId;
 
-    WorkspaceRestore(RestoreCluster cluster, Bucket bucket, BackupOperationRequest.Restore request) {
+    /** {@code fenceRecorder} durably stores the time of the restore point, once the workspace has its fence. */
+    WorkspaceRestore(
+            RestoreCluster cluster,
+            Bucket bucket,
+            BackupOperationRequest.Restore request,
+            LongFunction<CompletableFuture<?>> fenceRecorder) {
+        this.fenceRecorder = fenceRecorder;
         this.cluster = cluster;
         this.bucket = bucket;
         this.request = request;
@@ -88,6 +96,34 @@ final class WorkspaceRestore {
                 .thenCompose(this::restoreFromPoint);
     }
 
+    /**
+     * Continues a restore that has fenced the workspace under an earlier leader. It takes that fence first, so that the earlier
+     * leader cannot release it. Without a fence the restore has ended, and a repetition would undo the later writes.
+     */
+    CompletableFuture<String> resumeFencedRestore() {
+        return cluster.applyStep(
+                        targetKey,
+                        RestoreStep.newBuilder().setRestoreId(deletionId).setFenceWorkspace(true))
+                .thenApply(_ -> true)
+                .exceptionally(failure -> {
+                    if (!Tasks.isRejection(failure)) {
+                        throw RpcException.fromFailure(failure);
+                    }
+                    return false;
+                })
+                .thenCompose(fenced -> fenced ? restoreWorkspace() : describeEndedRestore());
+    }
+
+    private CompletableFuture<String> describeEndedRestore() {
+        return cluster.readPartition(targetKey).thenApply(partition -> {
+            if (partition.getWorkspace().getDeleted()) {
+                throw Tasks.createRejection("the restore was cancelled, or the workspace was deleted after it");
+            }
+            return "restored workspace " + Keys.getWorkspaceId(targetKey) + " to "
+                    + Instant.ofEpochMilli(request.getTimeMillis());
+        });
+    }
+
     private CompletableFuture<String> restoreFromPoint(BackupManifest point) {
         KeyRange sourceRange = Keys.getPrefixRange(request.getWorkspaceKey());
         ObjectChain chain =
@@ -114,8 +150,10 @@ final class WorkspaceRestore {
                                 .setRestoreId(deletionId)
                                 .setFenceWorkspace(true)
                                 .setOverwrite(request.getOverwrite())))
-                .thenCompose(
-                        fenced -> replaceDocuments(chain, fenced.getWorkspace().getLatestVersion() != 0))
+                .thenCompose(fenced -> fenceRecorder
+                        .apply(point.getTimeMillis())
+                        .thenCompose(_ ->
+                                replaceDocuments(chain, fenced.getWorkspace().getLatestVersion() != 0)))
                 .thenCompose(counts -> VectorRestore.unloadVectors(cluster, bucket, targetRange)
                         .thenApply(_ -> "restored workspace " + Keys.getWorkspaceId(targetKey) + " to "
                                 + Instant.ofEpochMilli(point.getTimeMillis())

@@ -8,7 +8,6 @@ import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.PartitionDescriptor;
-import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.runtime.disk.Database;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The batches of a state copy, all from one snapshot, so that their end is a state that the partition had. */
 public final class BackupSnapshot implements BackupReplica.BlockReader {
-    private static final int LISTED_REPLICA_COUNT = 4;
 
     private final Database.Snapshot snapshot;
     private final PartitionDescriptor partition;
@@ -102,11 +100,6 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
                 .addAllLostVersions(partition.getLostVersionsList())
                 .addAllFences(fences)
                 .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
-                .addAllReplicaIds(partition.getShardsList().stream()
-                        .flatMap(shard -> shard.getReplicasList().stream())
-                        .map(Replica::getReplicaId)
-                        .limit(LISTED_REPLICA_COUNT)
-                        .toList())
                 .build();
     }
 

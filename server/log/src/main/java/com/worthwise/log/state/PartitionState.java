@@ -202,6 +202,9 @@ public final class PartitionState {
 
     /** An empty partition that replaces a lost one must assign none of that one's versions again. */
     private PositionRow skipToBaseVersion(PositionRow position, ChangePartitionRequest.Initialize initialize) {
+        if (initialize.getAwaitsBackup()) {
+            return RestoreSteps.awaitBackup(position);
+        }
         if (initialize.getRecoveryCount() == 0) {
             return position;
         }

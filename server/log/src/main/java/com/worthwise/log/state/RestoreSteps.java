@@ -68,13 +68,20 @@ public final class RestoreSteps {
                 + " exists or was deleted: replace it with --overwrite, or restore under another ID with --as");
     }
 
+    /** Returns the first position of a partition that replaces a lost one, and that the backup will fill. */
+    static PositionRow awaitBackup(PositionRow position) {
+        return position.toBuilder()
+                .setRestore(RestoreState.newBuilder().setLoading(true).setReplacesLostPartition(true))
+                .build();
+    }
+
     /** Returns the position after {@code step}. It throws REJECTED before it has added to the batch. */
     PositionRow applyStep(RestoreStep step) {
         boolean loading = state.getLoading() && state.getRestoreId() == step.getRestoreId();
         switch (step.getKindCase()) {
             case BEGIN_SEQUENCE -> beginLoad(step);
             case ABORT -> {
-                if (loading && state.getLoadedVersion() == 0) {
+                if (loading && state.getLoadedVersion() == 0 && !state.getReplacesLostPartition()) {
                     state.clear();
                 }
             }
@@ -84,6 +91,9 @@ public final class RestoreSteps {
             }
             case FINISH_VERSION -> {
                 if (loading) {
+                    if (state.getReplacesLostPartition()) {
+                        state.clear();
+                    }
                     state.setLoading(false).addAllFences(step.getFencesList());
                     position.setAppliedVersion(Math.max(position.getAppliedVersion(), step.getFinishVersion()));
                 }
@@ -125,7 +135,7 @@ public final class RestoreSteps {
     }
 
     private void fenceWorkspace(RestoreStep step) {
-        requireValid(!state.getLoading(), "the whole cluster is being restored");
+        requireValid(!state.getLoading(), "the whole partition is being restored");
         if (!step.getOverwrite()
                 && findFenceId(state, step.getKey()) == 0
                 && new PartitionReader(database).readWorkspace(step.getKey()).getLatestVersion() != 0) {

@@ -8,6 +8,8 @@ import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreRecord;
+import com.worthwise.protocol.message.RestoreRecords;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
 import com.worthwise.protocol.message.WriteResponse;
@@ -22,7 +24,7 @@ public final class BackupMethods {
     public static final RpcMethod<Empty, BackupReport> GET_REPORT =
             new RpcMethod<>(860, "get_backup_report", Empty.parser(), BackupReport.parser());
 
-    /** The node of the controller's leader. The operation is in its memory, and ends with its leadership. */
+    /** The node of the controller's leader. A flush or a verification ends with its leadership, and a restore does not. */
     public static final RpcMethod<BackupOperationRequest, OperationStatus> START_OPERATION =
             new RpcMethod<>(861, "start_backup_operation", BackupOperationRequest.parser(), OperationStatus.parser());
 
@@ -41,6 +43,14 @@ public final class BackupMethods {
     /** The leader of a partition. */
     public static final RpcMethod<FencedWriteRequest, WriteResponse> WRITE_FENCED =
             new RpcMethod<>(865, "write_fenced", FencedWriteRequest.parser(), WriteResponse.parser());
+
+    /** The controller's leader, from its own node. It returns the stored status, which no longer changes once it has ended. */
+    public static final RpcMethod<RestoreRecord, OperationStatus> SAVE_RESTORE =
+            new RpcMethod<>(866, "save_restore", RestoreRecord.parser(), OperationStatus.parser());
+
+    /** The controller's leader, from its own node. */
+    public static final RpcMethod<Empty, RestoreRecords> LIST_RUNNING_RESTORES =
+            new RpcMethod<>(867, "list_running_restores", Empty.parser(), RestoreRecords.parser());
 
     private BackupMethods() {}
 }

@@ -3,6 +3,7 @@ package com.worthwise.system.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.backup.BackupSettings;
 import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
@@ -18,8 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A simulated cluster with a bucket, and the requests of the backup's tests. */
 final class BackupCluster {
@@ -82,21 +85,47 @@ final class BackupCluster {
         }
     }
 
-    /** Runs an operation to its end, and starts it again after a change of the controller's leader, as the command does. */
+    /** Makes {@code other} advance whenever this cluster does. Each has a simulation and a clock of its own. */
+    void runAlongside(BackupCluster other) {
+        Duration step = Duration.ofMillis(50);
+        cluster.getSimulation().schedule(step, () -> {
+            other.cluster.waitFor(step);
+            runAlongside(other);
+        });
+    }
+
+    /** Returns the ID of the operation. */
+    String startOperation(String collection, Object body) {
+        return requireSuccess("POST", "/v1/admin/" + collection, body)
+                .path("operation_id")
+                .asText();
+    }
+
+    /** Returns the first state of an operation that has ended or meets {@code condition}, or nothing if it is unknown. */
+    Optional<Operation> waitForOperation(String operationId, Predicate<Operation> condition) {
+        Reply last = operator.waitForValue(
+                operationId,
+                TIMEOUT,
+                () -> Optional.of(sendUntilAnswered("GET", "/v1/admin/operations/" + operationId, null))
+                        .filter(reply -> reply.status() != 200
+                                || !reply.parseBody(Operation.class).isRunning()
+                                || condition.test(reply.parseBody(Operation.class))));
+        return last.status() == 200 ? Optional.of(last.parseBody(Operation.class)) : Optional.empty();
+    }
+
+    /** Returns the detail of a restore that must succeed without another request. */
+    String requireRestored(String operationId) {
+        Operation operation = waitForOperation(operationId, _ -> false).orElseThrow();
+        assertThat(operation.state()).as("%s", operation).isEqualTo("succeeded");
+        return operation.detail();
+    }
+
+    /** Runs an operation to its end. Unless it is a restore, a change of the controller's leader starts it again, as the command does. */
     Operation runOperation(String collection, Object body) {
         while (true) {
-            String uri = "/v1/admin/operations/"
-                    + requireSuccess("POST", "/v1/admin/" + collection, body)
-                            .path("operation_id")
-                            .asText();
-            Reply last = operator.waitForValue(
-                    collection,
-                    TIMEOUT,
-                    () -> Optional.of(sendUntilAnswered("GET", uri, null))
-                            .filter(reply -> reply.status() != 200
-                                    || !reply.parseBody(Operation.class).isRunning()));
-            if (last.status() == 200) {
-                return last.parseBody(Operation.class);
+            Optional<Operation> ended = waitForOperation(startOperation(collection, body), _ -> false);
+            if (ended.isPresent() || collection.equals("restores")) {
+                return ended.orElseThrow();
             }
         }
     }
@@ -128,6 +157,18 @@ final class BackupCluster {
                         .filter(status -> status.shards().stream()
                                 .flatMap(shard -> shard.replicas().stream())
                                 .allMatch(replica -> replica.isServing() && replica.pendingCount() == 0)));
+    }
+
+    List<String> listAllNodes() {
+        return Stream.of("log", "text", "metadata", "vector", "gateway")
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Sets {@code backup.url} for the nodes that start from now on. */
+    void changeBackupUrl(String url) {
+        cluster.changeSetting(BackupSettings.BACKUP_URL, url);
     }
 
     long countEmbeddedChunks() {

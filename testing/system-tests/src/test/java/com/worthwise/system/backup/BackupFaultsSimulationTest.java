@@ -9,7 +9,6 @@ import com.worthwise.system.simulation.SimulationSeeds;
 import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.FaultKind;
 import com.worthwise.testkit.fault.RandomFaults;
-import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.CheckedTraffic;
 import com.worthwise.testkit.scenario.CheckedLoad;
 import java.time.Duration;
@@ -107,12 +106,7 @@ class BackupFaultsSimulationTest {
         BackupCluster target = new BackupCluster(
                 seed + 2000, TOPOLOGIES.get(Math.floorMod(seed + 1, 3)), bucket, "log.initial_partition_count", "3");
         bucket.setFaults(new SimulatedObjectStore.Faults(0.1, Duration.ofSeconds(2), false));
-        target.requireSuccess("POST", "/v1/admin/restores", RESTORE);
-        // The command repeats its request too. A restarted store serves only once the restore has continued to its end.
-        ApiConnection command = target.cluster.createConnection();
-        command.getLoop()
-                .scheduleRepeatedly(
-                        Duration.ofSeconds(5), () -> command.sendRequest("POST", "/v1/admin/restores", RESTORE));
+        String operationId = target.startOperation("restores", RESTORE);
         target.cluster.waitFor(Duration.ofSeconds(random.nextInt(10)));
         new RandomFaults(
                         target.cluster,
@@ -128,8 +122,7 @@ class BackupFaultsSimulationTest {
                         Duration.ofSeconds(6),
                         System.out::println)
                 .injectFaults(Duration.ofSeconds(20));
-        command.getLoop().close();
-        target.restoreBackup(RESTORE);
+        target.requireRestored(operationId);
         assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
         target.verifyStores();
     }

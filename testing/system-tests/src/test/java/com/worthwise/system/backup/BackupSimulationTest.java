@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
@@ -16,7 +19,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -264,20 +266,19 @@ class BackupSimulationTest {
         List<JsonNode> records = removeVersions(source.listRecords("notes"));
         RestoreRequest restore = RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true);
         bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
-        String uri = "/v1/admin/operations/"
-                + source.requireSuccess("POST", "/v1/admin/restores", restore)
-                        .path("operation_id")
-                        .asText();
-        source.operator.waitForValue(
-                "the writes",
-                BackupCluster.TIMEOUT,
-                () -> Optional.of(source.requireSuccess("GET", uri, null)
-                                .path("detail")
-                                .asText())
-                        .filter("writing the documents"::equals));
+        String operationId = source.startOperation("restores", restore);
+        source.waitForOperation(operationId, operation -> operation.detail().equals("writing the documents"));
         source.cluster.listNodes("log").forEach(source.cluster::killNode);
-        source.cluster.listNodes("log").forEach(source.cluster::startNode);
+        // The restore resumes by itself, and fails for want of its objects.
+        Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
+        bucket.getObjects().keySet().removeAll(objects.keySet());
         bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.cluster.listNodes("log").forEach(source.cluster::startNode);
+        assertThat(source.waitForOperation(operationId, _ -> false)
+                        .orElseThrow()
+                        .detail())
+                .contains("is missing");
+        bucket.getObjects().putAll(objects);
         IntStream.range(0, 8).forEach(index -> source.putPages("other-" + index, 1));
 
         for (ApiConnection.Reply reply : List.of(
@@ -303,6 +304,63 @@ class BackupSimulationTest {
             source.restoreBackup(restore);
             assertThat(removeVersions(source.listRecords("notes"))).containsExactlyElementsOf(records);
         }
+    }
+
+    @Test
+    void resumesTheRestoreOfAWorkspaceAfterEveryNodeHasRestartedAndStaysReady() {
+        BackupCluster source = startSource();
+        List<JsonNode> records = removeVersions(source.listRecords("notes"));
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
+        String operationId =
+                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, null, "notes", null, true));
+        List<String> names = source.cluster.listNodes("log");
+        Predicate<Operation> isWriting = operation -> {
+            assertThat(names).allMatch(name -> source.cluster.getNode(name).isReadyForRequests());
+            return operation.detail().equals("writing the documents");
+        };
+        assertThat(source.waitForOperation(operationId, isWriting).orElseThrow().isRunning())
+                .isTrue();
+
+        names.forEach(source.cluster::killNode);
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        names.forEach(source.cluster::startNode);
+
+        assertThat(source.requireRestored(operationId)).contains("Documents: 10");
+        assertThat(removeVersions(source.listRecords("notes"))).containsExactlyElementsOf(records);
+    }
+
+    @Test
+    void doesNotRepeatTheRestoreOfAWorkspaceWhoseEndWasNotRecorded() {
+        BackupCluster source = startSource();
+        source.cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof RestoreRecord record
+                    && record.getStatus().getState() == OperationStatus.State.SUCCEEDED)) {
+                deliver.accept(message.payload());
+            }
+        });
+        String operationId =
+                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, null, "notes", null, true));
+        source.cluster.waitFor(Duration.ofSeconds(10));
+        source.putDocument("notes", "later", Map.of("text", "after the restore"));
+        assertThat(source.waitForOperation(operationId, _ -> true).orElseThrow().isRunning())
+                .isTrue();
+
+        source.cluster.listNodes("log").forEach(source.cluster::killNode);
+        source.cluster.getSimulation().getNetwork().removeInterceptor();
+        source.cluster.listNodes("log").forEach(source.cluster::startNode);
+
+        source.requireRestored(operationId);
+        assertThat(source.listRecords("notes")).hasSize(11);
+    }
+
+    @Test
+    void reportsNoFailureAfterAFirstStart() {
+        BackupCluster source = new BackupCluster(1, SimulatedCluster.SEPARATE_ROLES, bucket, "backup.url", URL);
+        for (int count = 0; count < 25; count++) {
+            assertThat(source.getStatus().state()).isIn("starting", "running");
+            source.cluster.waitFor(Duration.ofMillis(200));
+        }
+        assertThat(source.getStatus().state()).isEqualTo("running");
     }
 
     @Test

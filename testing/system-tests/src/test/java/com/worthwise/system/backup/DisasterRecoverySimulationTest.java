@@ -4,22 +4,30 @@ import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.TimelineMethods;
+import com.worthwise.protocol.message.AdoptNodeRequest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.testkit.history.ApiConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DisasterRecoverySimulationTest {
+    private static final RestoreRequest TAKE_OVER = RestoreRequest.ofCluster(URL, null, true);
     private static final String DOCUMENT_PATH = "/v1/workspaces/notes/documents/page";
 
     private final SimulatedObjectStore bucket = new SimulatedObjectStore();
@@ -31,50 +39,177 @@ class DisasterRecoverySimulationTest {
             URL,
             "log.initial_partition_count",
             "1");
-    private final String flushTime;
     private final List<JsonNode> expectedRecords;
 
     DisasterRecoverySimulationTest() {
         source.operator.waitUntilStable();
         source.cluster.waitFor(Duration.ofSeconds(10));
         source.putDocument("notes", "page", Map.of("text", "restricted", "readers", List.of("ada")));
-        flushTime = source.flushBackup();
+        source.flushBackup();
         expectedRecords = source.listRecords("notes");
     }
 
+    /** The former cluster writes until it refuses, and the new one must have each of those writes. */
     @Test
-    @ExpectedToFail("A cluster needs no lease from the bucket, and reads the newest manifest once per backup.interval")
     void formerClusterRefusesWritesOnceATakeOverHasSucceeded() {
         BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
-        target.restoreBackup(RestoreRequest.ofCluster(URL, null, true));
+        List<String> acknowledgedIds = new ArrayList<>();
+        ApiConnection writer = source.cluster.createConnection();
+        AtomicInteger sentCount = new AtomicInteger();
+        writer.getLoop().scheduleRepeatedly(Duration.ofMillis(100), () -> {
+            String documentId = "late-" + sentCount.incrementAndGet();
+            writer.sendRequest("PUT", "/v1/workspaces/notes/documents/" + documentId, Map.of("text", "late"))
+                    .thenAccept(reply -> {
+                        if (reply.status() == 200) {
+                            acknowledgedIds.add(documentId);
+                        }
+                    });
+        });
+        target.runAlongside(source);
+        source.cluster.waitFor(Duration.ofSeconds(1));
 
+        target.restoreBackup(TAKE_OVER);
+
+        assertThat(sendLateWrite()).isEqualTo(503);
         assertThat(source.operator
-                        .sendRequest("PUT", DOCUMENT_PATH, Map.of("text", "late"))
+                        .sendRequest("POST", "/v1/admin/keys", Map.of("name", "late", "scopes", List.of("read")))
                         .status())
                 .isEqualTo(503);
+        assertThat(target.operator.sendRequest("GET", DOCUMENT_PATH, null).status())
+                .isEqualTo(200);
+        assertThat(acknowledgedIds).hasSizeGreaterThan(5);
+        assertThat(target.listRecords("notes"))
+                .map(record -> record.path("document_id").asText())
+                .containsAll(acknowledgedIds);
+    }
+
+    @ParameterizedTest(name = "paused {0}")
+    @ValueSource(booleans = {false, true})
+    void formerClusterRefusesWritesAfterARestartOrAPause(boolean paused) {
+        List<String> names = source.listAllNodes();
+        names.forEach(paused ? source.cluster::pauseNode : source.cluster::killNode);
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.runAlongside(source);
+        target.restoreBackup(TAKE_OVER);
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofMillis(1500), false));
+
+        names.forEach(paused ? source.cluster::resumeNode : source.cluster::startNode);
+
+        for (int count = 0; count < 100; count++) {
+            assertThat(sendLateWrite()).isNotEqualTo(200);
+            source.cluster.waitFor(Duration.ofMillis(100));
+        }
+        assertThat(source.cluster.getNode("gateway-1").describeTimelineConflict())
+                .contains("has replaced");
     }
 
     @Test
-    @ExpectedToFail("A forced recovery does not read the backup")
+    void takeOverOfADamagedBackupLeavesTheFormerClusterServing() {
+        bucket.getObjects().subMap("data/", "data0").replaceAll((_, object) -> object.substring(1));
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.runAlongside(source);
+
+        assertThat(target.requireOutcome("failed", "restores", TAKE_OVER)).contains("is damaged", "not taken over");
+
+        target.cluster.waitFor(Duration.ofSeconds(15));
+        assertThat(sendLateWrite()).isEqualTo(200);
+    }
+
+    @Test
+    void formerClusterTakesItsBackupBackOnAnOperatorsCommand() {
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.runAlongside(source);
+        target.restoreBackup(TAKE_OVER);
+        target.cluster.waitFor(Duration.ofSeconds(5));
+
+        source.cluster.callNode(
+                "log-1",
+                TimelineMethods.ADOPT_NODE,
+                AdoptNodeRequest.newBuilder()
+                        .setNode("log-1")
+                        .setAcceptDataLoss(true)
+                        .build());
+
+        assertThat(sendLateWrite()).isEqualTo(503);
+        target.cluster.waitFor(Duration.ofSeconds(15));
+        assertThat(target.operator.sendRequest("GET", DOCUMENT_PATH, null).status())
+                .isEqualTo(503);
+        assertThat(sendLateWrite()).isEqualTo(200);
+        source.flushBackup();
+    }
+
+    @Test
+    void unreachableBucketStopsNeitherARunningNorARestartedCluster() {
+        for (SimulatedObjectStore.Faults faults : List.of(
+                SimulatedObjectStore.Faults.UNREACHABLE,
+                new SimulatedObjectStore.Faults(0, Duration.ofHours(1), false))) {
+            bucket.setFaults(faults);
+            for (int count = 0; count < 100; count++) {
+                assertThat(sendLateWrite()).isEqualTo(200);
+                source.cluster.waitFor(Duration.ofMillis(400));
+            }
+        }
+
+        source.listAllNodes().forEach(source.cluster::killNode);
+        source.listAllNodes().forEach(source.cluster::startNode);
+        source.cluster.waitFor(Duration.ofSeconds(20));
+
+        assertThat(sendLateWrite()).isEqualTo(200);
+    }
+
+    @Test
     void lostPartitionIsFilledFromTheBackup() {
-        replaceLostPartition();
-
-        assertThat(source.listRecords("notes")).isEqualTo(expectedRecords);
-    }
-
-    @Test
-    void workspaceOfALostPartitionIsRestoredWithoutEmbedding() {
         long embeddedCount = source.countEmbeddedChunks();
-        replaceLostPartition();
-
-        source.restoreBackup(RestoreRequest.ofWorkspace(URL, flushTime, "notes", null, false));
+        long lostVersion = source.putDocument("other", "page", Map.of("text", ""));
+        String operationId = replaceLostPartition();
 
         assertThat(source.listRecords("notes")).isEqualTo(expectedRecords).hasSize(1);
+        assertThat(source.requireRestored(operationId)).contains("acknowledged before");
         source.verifyStores();
         assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount);
+        assertThat(source.putDocument("notes", "page", Map.of("text", "edited")))
+                .isGreaterThan(lostVersion);
+        source.flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
     }
 
-    private void replaceLostPartition() {
+    @ParameterizedTest(name = "object returns {0}")
+    @ValueSource(booleans = {false, true})
+    void lostPartitionRefusesRequestsWhileItsBackupIsDamaged(boolean objectsReturn) {
+        long embeddedCount = source.countEmbeddedChunks();
+        Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
+        bucket.getObjects().keySet().removeAll(objects.keySet());
+        String operationId = replaceLostPartition();
+        source.cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(sendLateWrite()).isEqualTo(503);
+        assertThat(source.operator.findStatus("").orElseThrow().operations())
+                .anyMatch(operation -> operation.detail().contains("is missing"));
+
+        source.cluster.listNodes("log").forEach(source.cluster::killNode);
+        if (objectsReturn) {
+            bucket.getObjects().putAll(objects);
+        } else {
+            source.changeBackupUrl("");
+        }
+        source.cluster.listNodes("log").forEach(source.cluster::startNode);
+        source.requireRestored(operationId);
+        assertThat(source.listRecords("notes")).isEqualTo(objectsReturn ? expectedRecords : List.of());
+        source.waitUntilEmbedded();
+        assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount);
+        assertThat(sendLateWrite()).isEqualTo(200);
+    }
+
+    private int sendLateWrite() {
+        return source.operator
+                .sendRequest("PUT", DOCUMENT_PATH, Map.of("text", "late"))
+                .status();
+    }
+
+    /** Returns the ID of the operation that fills the replacement. */
+    private String replaceLostPartition() {
         ClusterStatus.Shard partition = source.operator.waitUntilHealthy().shards().stream()
                 .filter(shard -> shard.store().equals("log"))
                 .findFirst()
@@ -93,5 +228,6 @@ class DisasterRecoverySimulationTest {
                         .build());
         assertThat(replacement.getEmpty()).isTrue();
         source.cluster.waitFor(Duration.ofSeconds(30));
+        return replacement.getRestoreOperationId();
     }
 }

@@ -294,6 +294,17 @@ public final class SimulatedCluster implements TestCluster {
                 API_KEY,
                 _ -> objectStore.createClient(process));
         nodesByName.put(name, node);
+        CompletableFuture<?> prepared = node.prepareStart();
+        if (prepared.isDone()) {
+            startServices(process, node);
+        } else {
+            process.setHttpHandler(_ -> CompletableFuture.completedFuture(
+                    HttpResponse.ofProblem(503, "unavailable", "this node is starting", true)));
+            prepared.thenRun(() -> process.getTimer().execute(() -> startServices(process, node)));
+        }
+    }
+
+    private static void startServices(SimulatedNode process, Node node) {
         try {
             node.start();
         } catch (NodeStoppedError _) {

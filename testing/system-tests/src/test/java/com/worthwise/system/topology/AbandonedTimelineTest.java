@@ -28,7 +28,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history that was given up, by an operator or by a recovery before the upgrade, does not affect the one that continues. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -129,7 +128,6 @@ class AbandonedTimelineTest {
     }
 
     @Test
-    @ExpectedToFail("Earlier releases stored no timeline, and two forced recoveries have similar terms")
     void twoRecoveriesBeforeTheUpgradeDoNotBothServe() {
         startCluster(3, "5s");
         String secondName = split.followerNames.getFirst();
@@ -143,8 +141,9 @@ class AbandonedTimelineTest {
         restartWithoutTimelines();
 
         assertThat(List.of(split.leaderName, secondName))
-                .anyMatch(name ->
-                        !cluster.getNode(name).describeTimelineConflict().isEmpty());
+                .filteredOn(
+                        name -> cluster.getNode(name).describeTimelineConflict().isEmpty())
+                .hasSize(1);
     }
 
     @Test

@@ -54,18 +54,13 @@ public abstract class OperationCommand extends ClientCommand {
 
     /** An operation that a change of the controller's leader ends, and that the same request continues. */
     abstract static class Resumable extends OperationCommand {
-        /** Returns false if a repetition could undo writes that followed an unnoticed success. */
-        boolean isRepeatable() {
-            return true;
-        }
-
         @Override
         Operation waitForOperation(AdminClient admin, String operationId, Consumer<Operation> listener)
                 throws InterruptedException {
             try {
                 return super.waitForOperation(admin, operationId, listener);
             } catch (WorthwiseException e) {
-                if (!isRepeatable() || !e.getProblem().code().equals("not_found")) {
+                if (!e.getProblem().code().equals("not_found")) {
                     throw e;
                 }
                 return waitForOperation(admin, startOperation(admin), listener);

@@ -9,8 +9,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "restore",
         description = "Fill a new cluster, or one workspace, from a backup.",
-        footer = "Run the same command again to continue an interrupted restore.")
-public final class RestoreCommand extends OperationCommand.Resumable {
+        footer = "Run the same command again to continue a restore that has failed.")
+public final class RestoreCommand extends OperationCommand {
     @Option(
             names = "--from",
             paramLabel = "URL",
@@ -46,11 +46,6 @@ public final class RestoreCommand extends OperationCommand.Resumable {
             names = "--cancel",
             description = "End the unfinished restore of the workspace, and delete what it has written.")
     private boolean cancel;
-
-    @Override
-    boolean isRepeatable() {
-        return workspaceId == null;
-    }
 
     @Override
     String startOperation(AdminClient admin) {

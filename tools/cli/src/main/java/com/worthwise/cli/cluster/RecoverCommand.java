@@ -209,7 +209,9 @@ public final class RecoverCommand extends PrintingCommand {
                 "new_partition_id",
                 replacement.getNewPartitionId(),
                 "empty",
-                replacement.getEmpty());
+                replacement.getEmpty(),
+                "restore_operation_id",
+                replacement.getRestoreOperationId());
     }
 
     private static String describeReplacement(PartitionReplacement replacement) {
@@ -217,6 +219,11 @@ public final class RecoverCommand extends PrintingCommand {
                 + (replacement.hasRange()
                         ? ", with the keys " + KeyRanges.formatRange(replacement.getRange()) + ","
                         : "");
+        if (!replacement.getRestoreOperationId().isEmpty()) {
+            return subject + " had no replica left. Partition " + replacement.getNewPartitionId()
+                    + " replaces it, and refuses requests until operation " + replacement.getRestoreOperationId()
+                    + " has filled it from the backup. The writes after the last restore point are lost; `status` shows that time.";
+        }
         return replacement.getEmpty()
                 ? subject + " had no replica left, and ALL OF ITS DOCUMENTS ARE LOST. The empty partition "
                         + replacement.getNewPartitionId()
