@@ -75,7 +75,7 @@ public final class ControlSettings {
             70,
             1,
             1_000_000,
-            "Percentage of the time for which a store replica may apply changes before its shard is split. Above this, reads included, a shard is also split if a replica has twice the load of the mean node.");
+            "Percentage of a core that a store replica may use to apply changes before its shard is split. Above this, reads included, a shard is also split if a replica has twice the load of the mean node.");
     public static final Setting<Long> MAX_PARTITION_BYTES = Setting.ofSize(
             "partition.max_bytes", "32GiB", "Size above which a log partition with several workspaces is split.");
     public static final Setting<Long> MAX_PARTITION_WRITES_PER_SECOND = Setting.ofLong(
@@ -89,7 +89,7 @@ public final class ControlSettings {
             5000,
             1,
             Long.MAX_VALUE,
-            "Average writes per second above which a workspace gets a log partition of its own.");
+            "Average writes per second above which a workspace gets a log partition of its own, if the others in its partition write a tenth of this.");
 
     public static final List<Setting<?>> ALL = List.of(
             EXPECTED_NODE_COUNT,

@@ -43,6 +43,8 @@ final class TrackedPartition {
     private final LeaderContext context;
     private final long writeWindowMillis;
     private final MovingAverage writeRate;
+    private final MovingAverage otherWriteRate;
+    private int latestOtherWritesPerSecond;
     private MovingAverage busiestWorkspaceWriteRate;
     private ByteString busiestWorkspaceKey = ByteString.EMPTY;
     /** Bounds both averages, so that a load that has ended splits nothing. */
@@ -58,6 +60,7 @@ final class TrackedPartition {
         group = new TrackedGroup(ControllerState.toMembership(record), context);
         createdMillis = context.getNowMillis();
         writeRate = new MovingAverage(writeWindowMillis, createdMillis);
+        otherWriteRate = new MovingAverage(writeWindowMillis, createdMillis);
         busiestWorkspaceWriteRate = new MovingAverage(writeWindowMillis, createdMillis);
     }
 
@@ -82,6 +85,8 @@ final class TrackedPartition {
         long nowMillis = context.getNowMillis();
         latestWritesPerSecond = leaderStatus.getWritesPerSecond();
         writeRate.addSample(latestWritesPerSecond, nowMillis);
+        latestOtherWritesPerSecond = leaderStatus.getWritesPerSecond() - leaderStatus.getBusiestWorkspaceWritesPerSecond();
+        otherWriteRate.addSample(latestOtherWritesPerSecond, nowMillis);
         if (!leaderStatus.getBusiestWorkspaceKey().equals(busiestWorkspaceKey)) {
             busiestWorkspaceKey =
                     ByteString.copyFrom(leaderStatus.getBusiestWorkspaceKey().toByteArray());
@@ -130,6 +135,7 @@ final class TrackedPartition {
                 nowMillis - descriptorMillis,
                 Math.min(writeRate.getValue(), (double) latestWritesPerSecond),
                 busiestWorkspaceKey,
-                Math.min(busiestWorkspaceWriteRate.getValue(), (double) latestWritesPerSecond));
+                Math.min(busiestWorkspaceWriteRate.getValue(), (double) latestWritesPerSecond),
+ Math.min(otherWriteRate.getValue(), latestOtherWritesPerSecond));
     }
 }

@@ -8,6 +8,14 @@ public interface Clock {
     /** Returns milliseconds since the Unix epoch. The value can jump in either direction. */
     long getWallClockMillis();
 
+    /**
+     * Returns the CPU time of the calling platform thread, from an arbitrary origin. A clock of a simulated machine, whose
+     * threads never wait for a core, returns its monotonic time.
+     */
+    default long getThreadCpuNanos() {
+        return getMonotonicNanos();
+    }
+
     default long getMonotonicMillis() {
         return Math.floorDiv(getMonotonicNanos(), 1_000_000);
     }

@@ -1,7 +1,15 @@
 package com.worthwise.runtime;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
 /** The clocks of the operating system. */
 public final class SystemClock implements Clock {
+    @Override
+    public long getThreadCpuNanos() {
+        return Threads.BEAN.getCurrentThreadCpuTime();
+    }
+
     @Override
     public long getMonotonicNanos() {
         return System.nanoTime();
@@ -10,5 +18,10 @@ public final class SystemClock implements Clock {
     @Override
     public long getWallClockMillis() {
         return System.currentTimeMillis();
+    }
+
+    /** Defers loading the management classes, which commands of the client never need. */
+    private static final class Threads {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
     }
 }

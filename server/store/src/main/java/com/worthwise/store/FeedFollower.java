@@ -83,7 +83,7 @@ final class FeedFollower implements FeedFetch.Listener {
 
     /** The replica's side of the feed. */
     interface Listener {
-        void handleBatchApplied(FetchChangesResponse batch, long elapsedNanos);
+        void handleBatchApplied(FetchChangesResponse batch, long cpuNanos);
 
         /** Returns true if a read waits for a version or epoch that the replica does not have. */
         boolean hasReadWaitingForFeed();
@@ -255,9 +255,9 @@ final class FeedFollower implements FeedFetch.Listener {
                     .build());
         }
         Clock clock = context.environment().getClock();
-        long startNanos = clock.getMonotonicNanos();
+        long startCpuNanos = clock.getThreadCpuNanos();
         applier.applyBatch(response);
-        listener.handleBatchApplied(response, clock.getMonotonicNanos() - startNanos);
+        listener.handleBatchApplied(response, clock.getThreadCpuNanos() - startCpuNanos);
         if (idle && response.hasPartition() && tracker.getDescriptor().getEpoch() == 0) {
             // A source with an outdated descriptor answers at once, every time.
             loop.schedule(RetryPolicy.BACKGROUND.firstDelay(), this::fetchChanges);

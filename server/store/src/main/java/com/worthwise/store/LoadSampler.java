@@ -3,7 +3,10 @@ package com.worthwise.store;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Turns the work of one replica into the rates of its status. Reads are counted on any thread, and sampled on the loop. */
+/**
+ * Turns the work of one replica into the rates of its status. Reads are counted on any thread, and sampled on the loop.
+ * Times are CPU times: wall time grows when a node lacks cores, and the splits that it would cause need more of them.
+ */
 final class LoadSampler {
     /** Slightly below a second, so that a tick which is early still takes its sample. */
     private static final long MIN_INTERVAL_MILLIS = 875;
@@ -12,7 +15,7 @@ final class LoadSampler {
     private final LongAdder readNanos = new LongAdder();
     private long sampleMillis;
     private long sampledChangeCount;
-    private long sampledBusyNanos;
+    private long sampledLoopCpuNanos;
 
     LoadSampler(long nowMillis) {
         sampleMillis = nowMillis;
@@ -22,23 +25,23 @@ final class LoadSampler {
         readCount.increment();
     }
 
-    void addReadTime(long elapsedNanos) {
-        readNanos.add(elapsedNanos);
+    void addReadTime(long cpuNanos) {
+        readNanos.add(cpuNanos);
     }
 
-    /** Sets the rates since the last sample from the totals {@code changeCount} and {@code busyNanos}. Returns false if no sample is due. */
-    boolean sampleRates(StoreReplicaStatus.Builder status, long nowMillis, long changeCount, long busyNanos) {
+    /** Sets the rates since the last sample from the totals {@code changeCount} and {@code loopCpuNanos}. Returns false if no sample is due. */
+    boolean sampleRates(StoreReplicaStatus.Builder status, long nowMillis, long changeCount, long loopCpuNanos) {
         long elapsedMillis = nowMillis - sampleMillis;
         if (elapsedMillis < MIN_INTERVAL_MILLIS) {
             return false;
         }
         status.setChangesPerSecond((int) ((changeCount - sampledChangeCount) * 1000 / elapsedMillis))
                 .setReadsPerSecond((int) (readCount.sumThenReset() * 1000 / elapsedMillis))
-                .setLoopMicrosPerSecond((int) ((busyNanos - sampledBusyNanos) / elapsedMillis))
+                .setLoopMicrosPerSecond((int) ((loopCpuNanos - sampledLoopCpuNanos) / elapsedMillis))
                 .setReadMicrosPerSecond(Math.clamp(readNanos.sumThenReset() / elapsedMillis, 0, Integer.MAX_VALUE));
         sampleMillis = nowMillis;
         sampledChangeCount = changeCount;
-        sampledBusyNanos = busyNanos;
+        sampledLoopCpuNanos = loopCpuNanos;
         return true;
     }
 }

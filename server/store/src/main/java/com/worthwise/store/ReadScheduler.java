@@ -315,11 +315,12 @@ final class ReadScheduler implements ReadAdmission {
             requireNotFenced();
             Clock clock = context.environment().getClock();
             long startNanos = clock.getMonotonicNanos();
+            long startCpuNanos = clock.getThreadCpuNanos();
             R response = operation.readRows(store, replica.getFreshness());
             long endNanos = clock.getMonotonicNanos();
             context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
-            replica.recordReadTime(operation.getFirstKey(), endNanos - startNanos);
+            replica.recordReadTime(operation.getFirstKey(), clock.getThreadCpuNanos() - startCpuNanos);
             // A scan takes long by itself, so only its wait for a thread is a delay.
             long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;
             context.resources().copyBudget().recordRead(delayMillis);

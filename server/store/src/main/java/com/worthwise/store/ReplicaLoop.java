@@ -20,6 +20,7 @@ final class ReplicaLoop implements EventLoop {
     private final String name;
     private volatile boolean closed;
     private long busyNanos;
+    private long cpuNanos;
 
     /** {@code onFailure} runs on the loop. */
     ReplicaLoop(NodeEnvironment environment, String name, Consumer<DiskException> onFailure) {
@@ -66,6 +67,11 @@ final class ReplicaLoop implements EventLoop {
         return busyNanos;
     }
 
+    /** Returns the part of {@link #getBusyNanos} in which the tasks had a core. Call it on the loop. */
+    long getCpuNanos() {
+        return cpuNanos;
+    }
+
     void runInBackground(Runnable task) {
         runOnExecutor(backgroundExecutor, task);
     }
@@ -96,7 +102,9 @@ final class ReplicaLoop implements EventLoop {
 
     private void runTimedTask(Runnable task) {
         long startNanos = clock.getMonotonicNanos();
+        long startCpuNanos = clock.getThreadCpuNanos();
         runTask(task);
+        cpuNanos += clock.getThreadCpuNanos() - startCpuNanos;
         busyNanos += clock.getMonotonicNanos() - startNanos;
     }
 

@@ -194,11 +194,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         loadSampler.countRead();
     }
 
-    /** Records a read that ran for {@code elapsedNanos}. {@code key} is one of its keys, or empty. */
-    void recordReadTime(ByteString key, long elapsedNanos) {
-        loadSampler.addReadTime(elapsedNanos);
+    /** Records a read that used {@code cpuNanos} of CPU time. {@code key} is one of its keys, or empty. */
+    void recordReadTime(ByteString key, long cpuNanos) {
+        loadSampler.addReadTime(cpuNanos);
         if (!key.isEmpty()) {
-            workSampler.recordWork(key, elapsedNanos);
+            workSampler.recordWork(key, cpuNanos);
         }
     }
 
@@ -252,7 +252,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             next.setPendingCount(pendingCount).setLagMillis(Math.max(follower.getLagMillis(), pendingAgeMillis));
             changeCount = follower.getAppliedChangeCount();
         }
-        if (loadSampler.sampleRates(next, context.getNowMillis(), changeCount, loop.getBusyNanos())) {
+        if (loadSampler.sampleRates(next, context.getNowMillis(), changeCount, loop.getCpuNanos())) {
             next.setSizeBytes(getFiles().getSizeBytes());
         }
         status = next.build();
@@ -353,9 +353,9 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     @Override
-    public void handleBatchApplied(FetchChangesResponse batch, long elapsedNanos) {
+    public void handleBatchApplied(FetchChangesResponse batch, long cpuNanos) {
         List<Change> changes = batch.getChangesList();
-        changes.forEach(change -> workSampler.recordWork(change.getKey(), elapsedNanos / changes.size()));
+        changes.forEach(change -> workSampler.recordWork(change.getKey(), cpuNanos / changes.size()));
         if (idle && getAppliedVersion() != status.getAppliedVersion()) {
             scheduleTick(false);
         }

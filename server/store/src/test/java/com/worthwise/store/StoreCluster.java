@@ -360,6 +360,12 @@ final class StoreCluster {
             return delegate.getMonotonicNanos() + offsetNanos;
         }
 
+        /** A step stands for time without a core. */
+        @Override
+        public long getThreadCpuNanos() {
+            return delegate.getThreadCpuNanos();
+        }
+
         @Override
         public long getWallClockMillis() {
             return delegate.getWallClockMillis();

@@ -143,6 +143,7 @@ public record ClusterView(
      *
      * @param replicas the reported store replicas, by replica ID
      * @param descriptorAgeMillis the time since the descriptor last changed
+     * @param otherWritesPerSecond the writes of all workspaces but the busiest one
      */
     public record PartitionView(
             PartitionDescriptor descriptor,
@@ -151,7 +152,8 @@ public record ClusterView(
             long descriptorAgeMillis,
             double writesPerSecond,
             ByteString busiestWorkspaceKey,
-            double busiestWorkspaceWritesPerSecond) {
+            double busiestWorkspaceWritesPerSecond,
+ double otherWritesPerSecond) {
         public long getPartitionId() {
             return descriptor.getPartitionId();
         }

@@ -10,6 +10,9 @@ import java.util.Optional;
 final class PartitionSplitPolicy {
     private static final long MIN_IMPORT_CHUNKS_PER_SECOND = 1000;
 
+    /** Of {@code partition.hot_workspace_writes_per_second}: what the other workspaces must write for a split by load. */
+    private static final double MIN_OTHER_WRITE_SHARE = 0.1;
+
     private PartitionSplitPolicy() {}
 
     static Optional<Step.StartSplit> proposeSplit(Round round, ReplicaSet set) {
@@ -18,7 +21,10 @@ final class PartitionSplitPolicy {
 
     private static Optional<Step.StartSplit> checkLimits(ReplicaSet set, PlannerLimits limits) {
         PartitionView partition = set.partition();
-        if (partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
+        // A workspace's log cannot be divided, so a split around the only busy one copies its stores and relieves nothing.
+        boolean hasSeveralBusyWorkspaces = partition.otherWritesPerSecond()
+                >= MIN_OTHER_WRITE_SHARE * (double) Math.min(limits.hotWorkspaceWritesPerSecond(), limits.maxPartitionWritesPerSecond());
+        if (hasSeveralBusyWorkspaces && partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
                 && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())) {
             return Optional.of(new Step.StartSplit(
                     set.getSubject(),
@@ -33,7 +39,7 @@ final class PartitionSplitPolicy {
         if (set.load().sizeBytes() > limits.maxPartitionBytes()) {
             return Optional.of(set.createSplit(2, 0, set.load().sizeBytes() + " bytes exceed partition.max_bytes"));
         }
-        if (partition.writesPerSecond() > limits.maxPartitionWritesPerSecond()
+        if (hasSeveralBusyWorkspaces && partition.writesPerSecond() > limits.maxPartitionWritesPerSecond()
                 && set.load().chunkCount() >= SplitRules.MIN_SPLIT_CHUNKS) {
             return Optional.of(set.createSplit(
                     2, 0, (long) partition.writesPerSecond() + " writes/s exceed partition.max_writes_per_second"));

@@ -141,8 +141,8 @@ final class ShardSplitPolicy {
         boolean saturated = isLoopSaturated(set, loopMicrosPerSecond, importing);
         if (saturated) {
             partCount = SplitRules.countParts((double) loopMicrosPerSecond, partMicrosPerSecond);
-            reason = "applying changes for " + loopMicrosPerSecond / 10_000
-                    + "% of the time exceeds shard.max_busy_percent";
+            reason = "applying changes with " + loopMicrosPerSecond / 10_000
+                    + "% of a core exceeds shard.max_busy_percent";
         } else if (!importing
                 && (!set.load().hasSiblings() || set.hasServedFor(RESPLIT_WINDOW_COUNT * limits.loadWindowMillis()))
                 && busyMicrosPerSecond > Math.max(2 * partMicrosPerSecond, 2 * meanNodeMicrosPerSecond)) {
@@ -168,7 +168,7 @@ final class ShardSplitPolicy {
 
     /**
      * If most loops are about as busy, the machines are the limit, and if only one replica is, its node is slow. More
-     * loops then gain nothing. An import saturates any cluster, which lengthens all wall times. So it must be
+     * loops then gain nothing. An import saturates any cluster. So it must be
      * concentrated on this shard, and not yet have two loops on each of the shard's nodes.
      */
     private boolean isLoopSaturated(ReplicaSet set, long loopMicrosPerSecond, boolean importing) {

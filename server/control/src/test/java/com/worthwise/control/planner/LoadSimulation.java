@@ -242,6 +242,7 @@ final class LoadSimulation {
                                 ? (double) largeWritesPerSecond
                                 : population.getWritesPerSecond()),
                 WorkloadModel.LARGE_WORKSPACE_KEY,
-                WorkloadModel.computeLargeShare(range) * (double) largeWritesPerSecond);
+                WorkloadModel.computeLargeShare(range) * (double) largeWritesPerSecond,
+ workload.measureRange(range, population -> population == workload.large ? 0 : population.getWritesPerSecond()));
     }
 }

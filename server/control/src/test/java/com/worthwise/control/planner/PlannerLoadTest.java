@@ -111,6 +111,10 @@ class PlannerLoadTest {
         }
         simulation.runSeconds(60);
         assertThat(simulation.harness.model.partitions.values())
+                .noneMatch(partition -> partition.descriptor.getRange().equals(WorkloadModel.LARGE_RANGE));
+        simulation.workload.small.editsPerSecond = 6000;
+        simulation.runSeconds(60);
+        assertThat(simulation.harness.model.partitions.values())
                 .anyMatch(partition -> partition.descriptor.getRange().equals(WorkloadModel.LARGE_RANGE));
     }
 

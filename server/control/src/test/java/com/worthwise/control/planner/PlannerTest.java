@@ -172,7 +172,7 @@ class PlannerTest {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
         harness.viewFilter = view ->
-                new PartitionView(view.descriptor(), view.group(), view.replicas(), 60_000, 3000, WORKSPACE_KEY, 3000);
+                new PartitionView(view.descriptor(), view.group(), view.replicas(), 60_000, 4000, WORKSPACE_KEY, 3000, 1000);
         assertThat(harness.planSteps())
                 .singleElement()
                 .isInstanceOfSatisfying(
@@ -186,6 +186,17 @@ class PlannerTest {
     }
 
     @Test
+    void doesNotSplitAPartitionAroundItsOnlyBusyWorkspace() {
+        PlannerHarness harness = PlannerHarness.createCluster(3, 6);
+        harness.runUntilQuiet();
+        harness.setChunkCounts(_ -> SplitRules.MIN_SPLIT_CHUNKS);
+        harness.runUntilQuiet();
+        harness.viewFilter = view -> new PartitionView(
+                view.descriptor(), view.group(), view.replicas(), 60_000, 30_010, WORKSPACE_KEY, 30_000, 10);
+        assertThat(harness.planSteps()).isEmpty();
+    }
+
+    @Test
     void postponesTheIsolationOfAWorkspaceDuringItsImport() {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
@@ -194,7 +205,7 @@ class PlannerTest {
                     .replaceAll((_, replica) -> new ReplicaView(
                             replica.state(), 0, 500_000, 0, ReplicaRates.IDLE, ReplicaRates.IDLE, 0, 0));
             return new PartitionView(
-                    view.descriptor(), view.group(), view.replicas(), 60_000, 3000, WORKSPACE_KEY, 3000);
+                    view.descriptor(), view.group(), view.replicas(), 60_000, 4000, WORKSPACE_KEY, 3000, 1000);
         };
         assertThat(harness.planSteps()).isEmpty();
     }
@@ -446,7 +457,7 @@ class PlannerTest {
                     0,
                     0,
                     ByteString.EMPTY,
-                    0);
+ 0, 0);
         };
         assertThat(harness.planSteps())
                 .filteredOn(
