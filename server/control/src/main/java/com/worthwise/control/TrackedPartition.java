@@ -85,7 +85,8 @@ final class TrackedPartition {
         long nowMillis = context.getNowMillis();
         latestWritesPerSecond = leaderStatus.getWritesPerSecond();
         writeRate.addSample(latestWritesPerSecond, nowMillis);
-        latestOtherWritesPerSecond = leaderStatus.getWritesPerSecond() - leaderStatus.getBusiestWorkspaceWritesPerSecond();
+        latestOtherWritesPerSecond =
+                leaderStatus.getWritesPerSecond() - leaderStatus.getBusiestWorkspaceWritesPerSecond();
         otherWriteRate.addSample(latestOtherWritesPerSecond, nowMillis);
         if (!leaderStatus.getBusiestWorkspaceKey().equals(busiestWorkspaceKey)) {
             busiestWorkspaceKey =
@@ -136,6 +137,6 @@ final class TrackedPartition {
                 Math.min(writeRate.getValue(), (double) latestWritesPerSecond),
                 busiestWorkspaceKey,
                 Math.min(busiestWorkspaceWriteRate.getValue(), (double) latestWritesPerSecond),
- Math.min(otherWriteRate.getValue(), latestOtherWritesPerSecond));
+                Math.min(otherWriteRate.getValue(), latestOtherWritesPerSecond));
     }
 }

@@ -154,6 +154,10 @@ final class VectorStore implements Store, VectorSink {
         } else if (request.getStandby()) {
             ((ExtentDatabase) replica.getDatabase()).loadStandbyWorkspace(request.getWorkspaceKey());
             indexes.recordStandbySearch(request.getWorkspaceKey());
+        } else {
+            response.setFreshness(indexes.readQueuedAge(
+                            request.getWorkspaceKey(), request.getTarget().getMinVersion())
+                    .limitFreshness(response.getFreshness()));
         }
         return response.build();
     }

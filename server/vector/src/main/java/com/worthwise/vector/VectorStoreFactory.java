@@ -72,6 +72,7 @@ public final class VectorStoreFactory implements StoreFactory {
     private static final double INDEX_LOAD_CORE_SHARE = 0.5;
 
     private static final int MAX_INDEX_LOAD_COUNT = 3;
+    private static final double INDEX_ENCODING_CORE_SHARE = 0.25;
 
     /** Indexes may take all of the memory for codes, and the cache of extents then exceeds it by this share. */
     private static final double MIN_CODE_CACHE_SHARE = 0.05;
@@ -123,6 +124,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(ClusterSettings.ERASURE_MAX_DELAY),
                 new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
+                environment.createWorkerPool(INDEX_ENCODING_CORE_SHARE),
                 environment.getTransport(),
                 environment.getClock(),
                 environment::reportDefect,

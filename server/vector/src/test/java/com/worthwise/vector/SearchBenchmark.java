@@ -126,6 +126,7 @@ public final class SearchBenchmark {
                     Duration.ofDays(1),
                     new BuildQueue(loop, 1),
                     new BuildQueue(loop, 1),
+                    loop,
                     null,
                     new SystemClock(),
                     (_, defect) -> {

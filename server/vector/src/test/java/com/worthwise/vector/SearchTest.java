@@ -65,8 +65,9 @@ class SearchTest {
             List<Candidate> exact = cluster.searchReplica(
                             2, createSearch("w", query, 20).setExact(true))
                     .getCandidatesList();
-            List<Candidate> indexed =
-                    cluster.searchReplica(2, createSearch("w", query, 20)).getCandidatesList();
+            SearchVectorsRequest.Builder search = createSearch("w", query, 20);
+            search.getTargetBuilder().setMinVersion(cluster.log.history.size());
+            List<Candidate> indexed = cluster.searchReplica(2, search).getCandidatesList();
             assertThat(indexed)
                     .hasSameSizeAs(exact)
                     .doesNotHaveDuplicates()

@@ -153,7 +153,7 @@ public record ClusterView(
             double writesPerSecond,
             ByteString busiestWorkspaceKey,
             double busiestWorkspaceWritesPerSecond,
- double otherWritesPerSecond) {
+            double otherWritesPerSecond) {
         public long getPartitionId() {
             return descriptor.getPartitionId();
         }

@@ -21,10 +21,13 @@ final class PartitionSplitPolicy {
 
     private static Optional<Step.StartSplit> checkLimits(ReplicaSet set, PlannerLimits limits) {
         PartitionView partition = set.partition();
-        // A workspace's log cannot be divided, so a split around the only busy one copies its stores and relieves nothing.
+        // A workspace's log cannot be divided, so a split around the only busy one copies its stores and relieves
+        // nothing.
         boolean hasSeveralBusyWorkspaces = partition.otherWritesPerSecond()
-                >= MIN_OTHER_WRITE_SHARE * (double) Math.min(limits.hotWorkspaceWritesPerSecond(), limits.maxPartitionWritesPerSecond());
-        if (hasSeveralBusyWorkspaces && partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
+                >= MIN_OTHER_WRITE_SHARE
+                        * (double) Math.min(limits.hotWorkspaceWritesPerSecond(), limits.maxPartitionWritesPerSecond());
+        if (hasSeveralBusyWorkspaces
+                && partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
                 && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())) {
             return Optional.of(new Step.StartSplit(
                     set.getSubject(),
@@ -39,7 +42,8 @@ final class PartitionSplitPolicy {
         if (set.load().sizeBytes() > limits.maxPartitionBytes()) {
             return Optional.of(set.createSplit(2, 0, set.load().sizeBytes() + " bytes exceed partition.max_bytes"));
         }
-        if (hasSeveralBusyWorkspaces && partition.writesPerSecond() > limits.maxPartitionWritesPerSecond()
+        if (hasSeveralBusyWorkspaces
+                && partition.writesPerSecond() > limits.maxPartitionWritesPerSecond()
                 && set.load().chunkCount() >= SplitRules.MIN_SPLIT_CHUNKS) {
             return Optional.of(set.createSplit(
                     2, 0, (long) partition.writesPerSecond() + " writes/s exceed partition.max_writes_per_second"));

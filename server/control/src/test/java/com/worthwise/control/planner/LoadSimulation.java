@@ -243,6 +243,7 @@ final class LoadSimulation {
                                 : population.getWritesPerSecond()),
                 WorkloadModel.LARGE_WORKSPACE_KEY,
                 WorkloadModel.computeLargeShare(range) * (double) largeWritesPerSecond,
- workload.measureRange(range, population -> population == workload.large ? 0 : population.getWritesPerSecond()));
+                workload.measureRange(
+                        range, population -> population == workload.large ? 0 : population.getWritesPerSecond()));
     }
 }

@@ -185,7 +185,8 @@ final class PlannerHarness {
                     0,
                     0,
                     ByteString.EMPTY,
- 0, 0)));
+                    0,
+                    0)));
         });
         splits.removeIf(split -> locateSplit(split) == null);
         return new ClusterView(

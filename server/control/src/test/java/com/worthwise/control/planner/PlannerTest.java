@@ -171,8 +171,8 @@ class PlannerTest {
     void isolatesAHotWorkspaceOnlyIfItSharesItsPartition() {
         PlannerHarness harness = PlannerHarness.createCluster(3, 6);
         harness.runUntilQuiet();
-        harness.viewFilter = view ->
-                new PartitionView(view.descriptor(), view.group(), view.replicas(), 60_000, 4000, WORKSPACE_KEY, 3000, 1000);
+        harness.viewFilter = view -> new PartitionView(
+                view.descriptor(), view.group(), view.replicas(), 60_000, 4000, WORKSPACE_KEY, 3000, 1000);
         assertThat(harness.planSteps())
                 .singleElement()
                 .isInstanceOfSatisfying(
@@ -457,7 +457,8 @@ class PlannerTest {
                     0,
                     0,
                     ByteString.EMPTY,
- 0, 0);
+                    0,
+                    0);
         };
         assertThat(harness.planSteps())
                 .filteredOn(

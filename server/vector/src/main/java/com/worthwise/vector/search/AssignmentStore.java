@@ -69,6 +69,7 @@ record AssignmentStore(ReplicaHandle replica, ByteString workspaceKey, CodebookV
         replica.runInBackground(() -> {
             ChunkHandles handles = new ChunkHandles();
             byte[] nextDocumentKey = readHandles(documentKey, handles);
+            index.applyQueue();
             int[] assignments = index.findAssignments(version.codebook(), handles);
             if (assignments.length == 0) {
                 replica.getLoop().execute(onEnd);

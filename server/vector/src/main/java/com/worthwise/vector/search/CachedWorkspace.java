@@ -213,7 +213,12 @@ final class CachedWorkspace {
             if (dropped) {
                 return;
             }
-            index = new WorkspaceIndex(workspaceKey, codebook, context.clusteringThreshold(), this::handleFailure);
+            index = new WorkspaceIndex(
+                    workspaceKey,
+                    codebook,
+                    context.clusteringThreshold(),
+                    task -> replica.runOnExecutor(context.encodingExecutor(), task),
+                    this::handleFailure);
             planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
         }
         WorkspaceIndex created = Objects.requireNonNull(index);
@@ -258,7 +263,7 @@ final class CachedWorkspace {
         }
         if (current.getQueuedCount() > 0 && !queueScheduled) {
             queueScheduled = true;
-            replica.getLoop().schedule(QUEUE_INTERVAL, () -> replica.runInBackground(() -> applyQueue(current)));
+            replica.getLoop().schedule(QUEUE_INTERVAL, () -> applyQueue(current));
         }
         boolean drifted = statistics.drifted() && addedCountSinceTraining > statistics.entryCount() / DRIFT_DIVISOR;
         if (building) {
@@ -272,10 +277,17 @@ final class CachedWorkspace {
     }
 
     private void applyQueue(WorkspaceIndex current) {
-        current.applyQueue();
-        replica.getLoop().execute(() -> {
+        Runnable onApplied = () -> {
             queueScheduled = false;
             scheduleDueWork(current);
+        };
+        if (current.getQueuedCount() == 0) {
+            onApplied.run();
+            return;
+        }
+        replica.runOnExecutor(context.encodingExecutor(), () -> {
+            current.applyQueue();
+            replica.getLoop().execute(onApplied);
         });
     }
 

@@ -196,6 +196,13 @@ public final class ReplicaIndexes {
         return cached != null && cached.isLoaded() ? cached : null;
     }
 
+    /** Returns the age of the changes that a search of the workspace's index for {@code minVersion} would miss. Thread-safe. */
+    public PendingAge readQueuedAge(ByteString workspaceKey, long minVersion) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        WorkspaceIndex index = cached == null ? null : cached.getLoadedIndex();
+        return index == null ? PendingAge.NONE : index.readQueuedAge(minVersion);
+    }
+
     /** Reports a search of another replica, so that a failover finds the residual planes in memory. Thread-safe. */
     public void recordStandbySearch(ByteString workspaceKey) {
         CachedWorkspace cached = findLoadedWorkspace(workspaceKey);

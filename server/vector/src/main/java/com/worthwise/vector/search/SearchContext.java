@@ -5,6 +5,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.BiConsumer;
  * @param cacheThreshold the chunk count from which a search gives a workspace an index
  * @param clusteringThreshold the chunk count from which a search reads only the nearest lists of an index
  * @param refinementThreshold the chunk count from which new vectors get refined codes
+ * @param encodingExecutor encodes new vectors for the loaded indexes, and applies their changes
  * @param defectReporter see {@link com.worthwise.runtime.NodeEnvironment#reportDefect}
  */
 public record SearchContext(
@@ -24,6 +26,7 @@ public record SearchContext(
         Duration maxErasureDelay,
         BuildQueue rebuildQueue,
         BuildQueue loadQueue,
+        Executor encodingExecutor,
         Transport transport,
         Clock clock,
         BiConsumer<String, RuntimeException> defectReporter,

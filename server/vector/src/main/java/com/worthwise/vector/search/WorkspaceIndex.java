@@ -20,10 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
@@ -35,12 +33,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link IndexedDocuments} of one workspace in one replica, with their lock. Thread-safe.
  *
- * <p>The replica's loop waits for a search only when the queue is full: if the lock is taken, or the index is still loading, a change is
- * queued. A search does not wait to apply the queue either, since every writer stalls all searches until the slowest
- * has finished. It reports the age of the queued changes, and its freshness is lowered as for pending chunks.
+ * <p>The replica's loop only queues a change, unless the queue is full. Workers encode the vectors and apply the queue while
+ * no search holds the lock. A search does not wait to apply the queue either, since every writer stalls all searches until
+ * the slowest has finished. It reports the age of the queued changes, and its freshness is lowered as for pending chunks.
  */
 final class WorkspaceIndex {
     private static final long WRITE_LOCK_TIMEOUT_STEP_MILLIS = 25;
+    private static final int MAX_SHORT_QUEUE_COUNT = 256;
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
     private static final int MAX_UNAPPLIED_BYTES = 16 << 20;
     private static final int ALLOCATED_BYTES_PER_LOCK = 2 << 20;
@@ -50,9 +49,12 @@ final class WorkspaceIndex {
     /** A scan passes over about this many chunks at the cost of reading one by its handle. */
     private static final int SCANNED_COUNT_PER_READ = 64;
 
-    private final Queue<QueuedChange> queuedChanges = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger queuedCount = new AtomicInteger();
-    private final AtomicLong queuedBytes = new AtomicLong();
+    /** As the sequence number up to which changes must be applied, it selects only those that need no encoding. */
+    private static final long NO_CHANGE = 0;
+
+    private final ChangeQueue queue = new ChangeQueue();
+    private final Executor encodingExecutor;
+
     /** Not reentrant. It wakes all waiting searches at once, where a ReentrantReadWriteLock lets each wake the next. */
     private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
 
@@ -72,12 +74,14 @@ final class WorkspaceIndex {
     private volatile Statistics statistics = new Statistics(0, IndexCache.Size.ZERO, false);
     private volatile boolean loaded;
 
-    /** {@code failureListener} runs on any thread, under the lock. */
+    /** {@code failureListener} runs on any thread, possibly under the lock. */
     WorkspaceIndex(
             ByteString workspaceKey,
             Codebook codebook,
             int clusteringThreshold,
+            Executor encodingExecutor,
             Consumer<RuntimeException> failureListener) {
+        this.encodingExecutor = encodingExecutor;
         this.failureListener = failureListener;
         nextLoadKey = workspaceKey;
         this.codebook = codebook;
@@ -93,11 +97,11 @@ final class WorkspaceIndex {
     }
 
     int getQueuedCount() {
-        return queuedCount.get();
+        return queue.getChangeCount();
     }
 
     long getQueuedBytes() {
-        return queuedBytes.get();
+        return queue.getSizeBytes();
     }
 
     boolean isLoaded() {
@@ -118,13 +122,7 @@ final class WorkspaceIndex {
     /** Call it on the replica's loop, in the task that takes the snapshot for {@link #loadBatch}. */
     void discardUnloadedChanges() {
         if (!loaded) {
-            runLocked(() -> {
-                queuedChanges.removeIf(change -> !isKeyLoaded(change.key));
-                queuedCount.set(queuedChanges.size());
-                queuedBytes.set(queuedChanges.stream()
-                        .mapToLong(QueuedChange::sizeBytes)
-                        .sum());
-            });
+            runLocked(() -> queue.retainChanges(change -> isKeyLoaded(change.key)));
         }
     }
 
@@ -215,39 +213,35 @@ final class WorkspaceIndex {
     /** Applies a new {@code row}, or the document's deletion if it is null. It retains the arrays. */
     void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
         int valueBytes = row == null ? 0 : row.length + addedHashes.size() * 2 * ChunkHash.BYTES;
-        applyChange(key, valueBytes, () -> documents.putDocument(key, row, addedHashes), age);
+        queueChange(new QueuedChange(key, valueBytes, null, age, _ -> documents.putDocument(key, row, addedHashes)));
     }
 
     /** With a {@code documentRow}, the previous vector of the chunk is removed in the same step. */
     void applyVector(byte[] key, byte[] value, boolean provisional, byte @Nullable [] documentRow, PendingAge age) {
-        // Encoding takes ten times as long as adding, so it precedes the lock once there are searches.
-        EncodedEntry entry = loaded ? codebook.encodeEntry(value, VectorRows.CODE_OFFSET) : null;
-        applyChange(
-                key,
-                value.length + (documentRow == null ? 0 : documentRow.length),
-                () -> {
-                    if (documentRow != null) {
-                        documents.putDocument(
-                                VectorRows.getDocumentKey(key).toByteArray(),
-                                documentRow,
-                                List.of(VectorRows.getKeyHash(key)));
-                    }
-                    documents.addVector(
-                            key,
-                            entry != null && entry.isEncodedBy(codebook)
-                                    ? entry
-                                    : codebook.encodeEntry(value, VectorRows.CODE_OFFSET));
-                    if (provisional) {
-                        documents.markProvisional(key);
-                    }
-                },
-                age);
+        int valueBytes = value.length + (documentRow == null ? 0 : documentRow.length);
+        queueChange(new QueuedChange(key, valueBytes, value, age, change -> {
+            if (documentRow != null) {
+                documents.putDocument(
+                        VectorRows.getDocumentKey(key).toByteArray(), documentRow, List.of(VectorRows.getKeyHash(key)));
+            }
+            documents.addVector(key, change.encodeVector(codebook));
+            if (provisional) {
+                documents.markProvisional(key);
+            }
+        }));
     }
 
+    /** Applies every change that was queued before the call. It waits for running searches. */
     void applyQueue() {
-        if (queuedCount.get() > 0) {
+        if (queue.getChangeCount() > 0) {
             runExclusively(() -> {});
         }
+    }
+
+    /** Returns the age of the changes that a search for {@code minVersion} would miss if it started now. */
+    PendingAge readQueuedAge(long minVersion) {
+        applyQueueForRead(minVersion);
+        return queue.getAge();
     }
 
     /**
@@ -281,18 +275,28 @@ final class WorkspaceIndex {
         });
     }
 
-    /** Passes the age of the queued changes to {@code reader}, under the read lock. */
-    private <T> @Nullable T readIndex(long minVersion, Function<PendingAge, @Nullable T> reader) {
-        if (queuedCount.get() > 0
-                && !tryApplyQueue()
-                && minVersion > 0
-                && computeQueuedAge().version() <= minVersion) {
+    /** A search encodes a short queue itself, so that an index with few changes is current even if its worker has not run yet. */
+    private void applyQueueForRead(long minVersion) {
+        int changeCount = queue.getChangeCount();
+        if (changeCount == 0) {
+            return;
+        }
+        if (changeCount <= MAX_SHORT_QUEUE_COUNT) {
+            encodeVectors(queue.getLastSequenceNumber());
+        }
+        tryApplyQueue();
+        if (minVersion > 0 && queue.getAge().version() <= minVersion) {
             // Not a downgrade to the read lock: under constant changes, that would run the searches one at a time.
             applyQueue();
         }
+    }
+
+    /** Passes {@code reader} the age of the queue, which no change leaves under the read lock, so it covers all that the index lacks. */
+    private <T> @Nullable T readIndex(long minVersion, Function<PendingAge, @Nullable T> reader) {
+        applyQueueForRead(minVersion);
         lock.readLock().lock();
         try {
-            return closed || failed ? null : reader.apply(computeQueuedAge());
+            return closed || failed ? null : reader.apply(queue.getAge());
         } catch (RuntimeException e) {
             recordFailure(e);
             return null;
@@ -320,54 +324,77 @@ final class WorkspaceIndex {
         failureListener.accept(failure);
     }
 
-    private void applyChange(byte[] key, int valueBytes, Runnable action, PendingAge age) {
-        queuedChanges.add(new QueuedChange(key, key.length + valueBytes, action, age));
-        queuedBytes.addAndGet((long) key.length + valueBytes);
-        queuedCount.incrementAndGet();
-        if (loaded && queuedBytes.get() > MAX_UNAPPLIED_BYTES) {
+    /** A document starts no task, which would cost more than the change. The next vector, search or {@link #applyQueue} applies it. */
+    private void queueChange(QueuedChange change) {
+        queue.addChange(change);
+        if (loaded && queue.getSizeBytes() > MAX_UNAPPLIED_BYTES) {
             applyQueue();
-        } else if (loaded && queuedCount.get() <= MAX_INLINE_CHANGE_COUNT) {
-            tryApplyQueue();
+        } else if (loaded && change.needsEncoding()) {
+            startEncoderIfDue();
         }
     }
 
-    private boolean tryApplyQueue() {
-        if (!lock.writeLock().tryLock()) {
-            return false;
+    /** A task encodes one batch and queues its successor, so that the indexes of a node take turns. */
+    private void startEncoderIfDue() {
+        if (queue.tryAddEncoder()) {
+            encodingExecutor.execute(() -> {
+                encodeBatch(Long.MAX_VALUE);
+                tryApplyQueue();
+                queue.removeEncoder();
+                startEncoderIfDue();
+            });
         }
-        runAndUnlock(() -> {});
-        return true;
     }
 
-    /** Under the read lock no change leaves the queue, so the result covers all that the index lacks. */
-    private PendingAge computeQueuedAge() {
-        PendingAge age = PendingAge.NONE;
-        for (QueuedChange change : queuedChanges) {
-            age = age.mergeAge(change.age);
+    private void encodeVectors(long maxNumber) {
+        for (boolean encoding = true; encoding; ) {
+            encoding = encodeBatch(maxNumber);
         }
-        return age;
     }
 
-    /** Runs the queued changes and then {@code action} under the write lock. */
+    /** Returns false if no vector up to the sequence number {@code maxNumber} was unclaimed. */
+    private boolean encodeBatch(long maxNumber) {
+        List<QueuedChange> claimed = queue.claimVectors(maxNumber);
+        try {
+            claimed.forEach(change -> change.encodeVector(codebook));
+        } catch (RuntimeException e) {
+            recordFailure(e);
+        }
+        return !claimed.isEmpty();
+    }
+
+    private void tryApplyQueue() {
+        if (queue.getChangeCount() > 0 && lock.writeLock().tryLock()) {
+            runAndUnlock(NO_CHANGE, MAX_INLINE_CHANGE_COUNT, () -> {});
+        }
+    }
+
+    /** Runs the changes that were queued before the call, and then {@code action}, under the write lock. */
     private void runExclusively(Runnable action) {
+        long requiredNumber = queue.getLastSequenceNumber();
+        // Until the index is loaded no search waits for the lock, and most queued changes are discarded.
+        if (loaded) {
+            encodeVectors(requiredNumber);
+        }
         acquireWriteLock();
-        runAndUnlock(action);
+        runAndUnlock(requiredNumber, queue.getChangeCount(), action);
     }
 
-    private void runAndUnlock(Runnable action) {
+    /** Applies up to {@code maxCount} changes, and encodes only those up to the sequence number {@code requiredNumber}. */
+    private void runAndUnlock(long requiredNumber, int maxCount, Runnable action) {
         try {
             if (closed || failed) {
                 return;
             }
-            int count = queuedCount.get();
-            for (int index = 0; index < count; index++) {
-                QueuedChange change = queuedChanges.remove();
-                queuedBytes.addAndGet(-change.sizeBytes);
+            for (int count = 0; count < maxCount; count++) {
+                QueuedChange change = queue.pollChange(requiredNumber);
+                if (change == null) {
+                    break;
+                }
                 if (isKeyLoaded(change.key)) {
-                    change.action.run();
+                    change.action.accept(change);
                 }
             }
-            queuedCount.addAndGet(-count);
             action.run();
             publishStatistics();
         } catch (RuntimeException e) {
@@ -413,6 +440,4 @@ final class WorkspaceIndex {
     record Matches(Shortlist shortlist, long[] documentHashes, PendingAge queuedAge) {}
 
     record MatchingChunks(ChunkHandles handles, PendingAge queuedAge) {}
-
-    private record QueuedChange(byte[] key, int sizeBytes, Runnable action, PendingAge age) {}
 }

@@ -20,11 +20,15 @@ import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,9 +42,11 @@ class WorkspaceIndexTest {
     private static final int DOCUMENT_COUNT = 6000;
 
     private final VectorCodec codec = new VectorCodec(128);
-    private final WorkspaceIndex index = new WorkspaceIndex(WORKSPACE_KEY, trainCodebook(), 1000, failure -> {
-        throw failure;
-    });
+    private volatile Executor encodingExecutor = ForkJoinPool.commonPool();
+    private final WorkspaceIndex index = new WorkspaceIndex(
+            WORKSPACE_KEY, trainCodebook(), 1000, task -> encodingExecutor.execute(task), failure -> {
+                throw failure;
+            });
     private final Database database = new Simulation(1)
             .startNode("node:1", Settings.DEFAULTS)
             .getDisk()
@@ -125,6 +131,34 @@ class WorkspaceIndexTest {
         for (int seed : seeds) {
             assertThat(findBestSeed(seed)).isEqualTo(seed);
         }
+    }
+
+    @Test
+    void freshnessExcludesVectorsUntilAWorkerOrASearchForTheirVersionHasEncodedThem() {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        encodingExecutor = tasks::add;
+        index.loadBatch(readBatch(database, WORKSPACE_KEY.toByteArray(), 1));
+        // Vectors arrive out of the order of their versions.
+        IntStream.concat(IntStream.range(1000, 1200), IntStream.of(7, 3, 9))
+                .forEach(seed -> putDocument("page" + seed, seed));
+        assertThat(index.getStatistics().entryCount()).isZero();
+        assertThat(searchIndex(index, 7, false).queuedAge().version()).isEqualTo(3);
+        assertThat(index.readQueuedAge(2).version()).isEqualTo(3);
+
+        assertThat(index.readQueuedAge(3)).isEqualTo(PendingAge.NONE);
+        assertThat(getBestSeed(searchIndex(index, 3, false))).isEqualTo(3);
+
+        IntStream.range(100, 400).forEach(seed -> putDocument("page" + seed, seed));
+        assertThat(tasks).hasSizeGreaterThan(1);
+        tasks.remove().run();
+        int firstMissingSeed = 100 + index.getStatistics().entryCount() - 203;
+        assertThat(firstMissingSeed).isBetween(101, 399);
+        assertThat(index.readQueuedAge(0).version()).isEqualTo(firstMissingSeed);
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(index.getQueuedCount()).isZero();
+        assertThat(index.getStatistics().entryCount()).isEqualTo(503);
     }
 
     @Test
