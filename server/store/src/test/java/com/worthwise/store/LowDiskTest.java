@@ -113,7 +113,7 @@ class LowDiskTest {
 
     @Test
     void discardedReplicaBlocksNoErasureAfterARestart() {
-        eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"));
+        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"))).isCompleted();
         cluster.getNode(1).kill();
         cluster.startNode(1);
         cluster.simulation.runFor(Duration.ofSeconds(5));

@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+
 import static com.worthwise.protocol.KeyRanges.ALL_KEYS;
 import static com.worthwise.store.StoreCluster.TIMEOUT;
 import static com.worthwise.store.StoreCluster.WORKSPACE;
@@ -255,6 +256,6 @@ class TransitionTest {
 
     private boolean hasFiles(long replicaId) {
         return cluster.simulation.getDisk(getAddress(replicaId)).listPaths().stream()
-                .anyMatch(path -> !path.startsWith("timeline"));
+                .anyMatch(path -> !List.of("timeline", "timeline.spare").contains(path));
     }
 }

@@ -20,6 +20,14 @@ abstract class ObjectStoreContract {
     /** Returns the same empty store throughout one test. */
     abstract ObjectStore getStore();
 
+    int getContentionRoundCount() {
+        return 10;
+    }
+
+    CompletableFuture<Boolean> createContendedObject(String name, ByteString content) {
+        return getStore().createObject(name, content);
+    }
+
     <T> T waitForResult(CompletableFuture<T> future) {
         return future.join();
     }
@@ -39,11 +47,10 @@ abstract class ObjectStoreContract {
 
     @Test
     void givesANameToExactlyOneOfConcurrentWriters() {
-        // SeaweedFS makes each further writer of a name wait for seconds, so more writers exceed the socket timeout.
-        for (int round = 0; round < 2; round++) {
+        for (int round = 0; round < getContentionRoundCount(); round++) {
             String name = "manifests/" + round;
-            List<Boolean> created = waitForResult(Futures.collectResults(IntStream.range(0, 3)
-                    .mapToObj(writer -> getStore().createObject(name, ByteString.copyFromUtf8("writer " + writer)))
+            List<Boolean> created = waitForResult(Futures.collectResults(IntStream.range(0, 8)
+                    .mapToObj(writer -> createContendedObject(name, ByteString.copyFromUtf8("writer " + writer)))
                     .toList()));
 
             assertThat(created).containsOnlyOnce(true);

@@ -1,5 +1,9 @@
 package com.worthwise.backup.objects;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import com.google.protobuf.ByteString;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -89,6 +93,20 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                             request -> request.bucket("backups").key("probe"),
                             RequestBody.fromBytes(new byte[9 << 20])));
         }
+    }
+
+    /** SeaweedFS makes each further writer of a name wait for seconds. */
+    @Override
+    int getContentionRoundCount() {
+        return 1;
+    }
+
+    /** That wait can exceed the socket timeout. A writer whose outcome is unknown reads it back, as those of manifests do. */
+    @Override
+    CompletableFuture<Boolean> createContendedObject(String name, ByteString content) {
+        return getStore()
+                .createObject(name, content)
+                .exceptionallyCompose(_ -> getStore().readObject(name).thenApply(Optional.of(content)::equals));
     }
 
     @AfterAll

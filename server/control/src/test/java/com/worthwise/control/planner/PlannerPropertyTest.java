@@ -54,6 +54,10 @@ class PlannerPropertyTest {
                 default -> {
                     // A second loss before this one is repaired could take a majority.
                     harness.setHealth(address, Health.LOST);
+                    harness.runUntilQuiet();
+                    assertThat(PlannerHarness.ROLES)
+.filteredOn(role -> role != Role.LOG)
+.allSatisfy(role -> assertThat(harness.model.countReplicas(role)).doesNotContainKey(address));
                     drainLostDomains(harness);
                     harness.runUntilQuiet();
                 }

@@ -1,5 +1,8 @@
 package com.worthwise.system.topology;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,8 +180,10 @@ class LogSplitFaultTest {
         split.assertPagesReadable();
     }
 
-    @Test
-    void damagedParentIsNotCopiedWhileItsChildIsOnOneDisk() {
+    /** A random row can be one that the copy reads before its check of the child. That refuses the copy too. */
+    @ParameterizedTest(name = "random row {0}")
+    @ValueSource(booleans = {false, true})
+    void damagedParentIsNotCopiedWhileItsChildIsOnOneDisk(boolean randomRow) {
         startCluster(3, Map.of());
         cluster.pauseNode(laggingName);
         split.killFollowerInSplit(SPLIT_WORKSPACE_ID, followerName);
@@ -191,11 +196,13 @@ class LogSplitFaultTest {
             }
         });
         cluster.waitFor(Duration.ofSeconds(1));
-        simulation
-                .getDisk(leaderAddress)
-                .corruptRows(
-                        "raft/state/1",
-                        (key, _) -> new String(key, StandardCharsets.ISO_8859_1).equals("format_version"));
+        SimulatedDisk disk = simulation.getDisk(leaderAddress);
+        if (randomRow) {
+            disk.corruptRow("raft/state/1", simulation.getRandom());
+        } else {
+            disk.corruptRows(
+                    "raft/state/1", (key, _) -> new String(key, StandardCharsets.ISO_8859_1).equals("format_version"));
+        }
         split.operator.waitForValue(
                 "the damage",
                 SplitCluster.TIMEOUT,
@@ -207,7 +214,7 @@ class LogSplitFaultTest {
                 FetchStateRequest.newBuilder().setGroupId(1).setMinStateIndex(1).build();
 
         assertThatThrownBy(() -> cluster.callNode(leaderName, ConsensusMethods.FETCH_STATE, request))
-                .hasMessageContaining("not known to be on a majority");
+                .hasMessageFindingMatch("not known to be on a majority" + (randomRow ? "|(?i)corrupt|damaged|checksum" : ""));
     }
 
     /** A crash in a split left such a database in earlier releases. */
