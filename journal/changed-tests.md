@@ -139,16 +139,28 @@ A second reader (a model) compared these with release `bf7e083`. The keyword tes
 | `DegradedEmbedderTest`, the cases with probe texts | Probes are deleted, and excerpts replace them. A failing owner may now test its server with single real chunks, so one chunk is embedded twice | None: the counts are bounded |
 | `EmbedderAlarmTest` | It reads the gauge that replaced the detector, and is as strict | None |
 
+## With zones, the backup and the lower bound of a lag
+
+A second reader (a model), who wrote none of these changes, compared them with `bf7e083` or with their first version. It wrote and ran the remedies.
+
+| Test | Change | Verdict | Remedy |
+|---|---|---|---|
+| The object store contract | 3 concurrent writers in 2 rounds instead of 8 in 10, because SeaweedFS's lock retries exceeded the socket timeout | Weaker, also for the file store and the simulated one, which had no such limit | 8 writers in 10 rounds again. SeaweedFS gets 8 in one round, and a writer that times out reads the object back, as the system does |
+| `BackupFaultsSimulationTest` | Resent the restore request every 5 s | Weaker: it hid that a restore ended with the controller's leader | The system is fixed. One request must now succeed under its first operation ID |
+| `LogSplitFaultTest.damagedParent*` | Damages a fixed row instead of a random one | The old case was wrong, since a row that the copy reads first gives another refusal. But no other row was covered | Both run. The random row accepts either refusal, and no copy |
+| `DowntimeLagSimulationTest.everyNodeRestarts*` | Requires `lag_is_lower_bound` instead of the age | Stricter. The old case was expected to fail, and no clock has that age. The new one bounds the lag on both sides, and two cases require that the flag is false | None |
+| The store's `LowDiskTest` | The erasure that names the disk has no serving peer | Justified: beside a peer the replica is now discarded. The old workload still ran, but nothing checked its outcome | It must complete |
+| `TransitionTest` | Ignores paths that start with `timeline` | As strict, but for the prefix | It ignores exactly the two files |
+| `PlannerPropertyTest` | Drains a wholly lost zone, and expects five controller voters only where no zone gets three | The voter count follows the new rule exactly. The drain was weaker: it also hid whether stores leave a lost zone without one | The stores must have left before the drain |
+
 ## Changes that still need a second reader
 
 | Test | Change |
 |---|---|
+| `DisasterRecoverySimulationTest.formerClusterRefusesWritesOnce*` | The former cluster's clock stood still during the take-over, which only a read of the bucket for each write could pass. Both simulations now advance together, and the new cluster must also have every write that the former acknowledged |
+| `DisasterRecoverySimulationTest.workspaceOfALostPartition*` | Deleted: that partition is no longer empty. `lostPartitionIsFilled*` has its assertions |
+| `BackupSimulationTest.refusesRequestsToAWorkspaceWhose*` | A restart no longer ends a restore, so missing objects do. The assertions are the same |
 | `ZoneLossSimulationTest` | The random case failed 7 of 45 extra seeds. Three showed a bug, which is fixed. Four lost a zone into which a repair had put a majority, and the case now loses a second zone only without repairs. Placement has since forbidden such a majority, so undo that restriction. `powerLossWaitsForOneCommand*` retries until a gateway answers |
-| `PlannerPropertyTest` | Drains a wholly lost zone, and expects five controller voters only where no zone gets three |
-| The object store contract | 3 concurrent writers in 2 rounds instead of 8 in 10, because SeaweedFS's lock retries exceeded the socket timeout |
-| `BackupFaultsSimulationTest` | Resends the restore request, as the command does. A restore does not resume by itself under a new controller leader |
-| `DowntimeLagSimulationTest.everyNodeRestarts*` | Requires `lag_is_lower_bound` instead of the unknowable age |
-| The store's `LowDiskTest` and `TransitionTest` | The erasure that names the disk has no serving peer. The timeline files do not count as a replica's |
 
 ## With entries that carry outcomes, and imports that keep later changes
 

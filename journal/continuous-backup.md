@@ -15,5 +15,5 @@ The options below were compared by reasoning. CPU cost and restore speed are not
 
 The contract test found that SeaweedFS 4.18 returned an empty, complete listing when emptied directories preceded the first key. S3 keys therefore have one directory level.
 
-Not built: filling a lost partition during `recover`, the controller's membership in the bucket, and a shared budget for background I/O.
+Not built: a shared budget for background I/O. [witness.md](witness.md) has the take-over, and the filling of a lost partition.
 Manifests hold the top references of every chain, which is estimated at megabytes with thousands of shards.

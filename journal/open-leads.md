@@ -52,5 +52,3 @@ been shown are in the [README](../README.md#known-issues).
 
 - Keyword search misses the names in `C#+Java` and `C++and`, and lists of Base58 IDs of 88 characters.
 - `recover --lost-node` took 55 s beside paused nodes, and under 10 s beside killed ones.
-- `backup status` says `failing` for about 10 s after a first start.
-- By reading, upgraded clusters share one timeline, so one that is pointed at another's backup after a take-over would stop.

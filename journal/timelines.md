@@ -38,4 +38,4 @@ The options below were compared by reading the code. None was measured.
 - The count of forced recoveries in an epoch still orders overlapping partitions, and two checks keep a store from copying a peer with a higher count.
   Directories and log entries of earlier releases depend on that count, and a replacement must start above earlier epochs anyway.
 - A forced group still continues 10,000 terms ahead. The controller keeps group ID 0, history files order its memberships by term, and the quarantine recognizes a forced removal by it.
-- Two sides that cannot exchange one message both serve. Only an outside witness can prevent that.
+- Two sides that cannot exchange one message both serve, unless both reach the [witness](witness.md).

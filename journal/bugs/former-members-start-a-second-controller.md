@@ -19,7 +19,7 @@ position, and a recovery takes a term above it.
 The first fix had called the first two cases indistinguishable from a first start. That is true only while a first start needs no input of its own.
 
 **What remains, and why no rule can decide it.** A node's inputs are its command line, its files and the messages that it gets. Suppose that no
-running node has a history file newer than the old disk, because whole machines were restored or replaced, or the directory is not writable.
+running node has a history file newer than the old disk, because whole machines were restored or replaced, or the directory is not writable, and that no [witness](../witness.md) answers.
 
 1. An only seed is stopped at time T, before any growth, and copied. In run A it starts from the copy at once. In run B the cluster first grows and
    accepts writes, the other nodes become unreachable, and the seed starts from the copy.

@@ -113,7 +113,8 @@ class LowDiskTest {
 
     @Test
     void discardedReplicaBlocksNoErasureAfterARestart() {
-        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text"))).isCompleted();
+        assertThat(eraseAfterRemoval(15_000, () -> cluster.log.putDocument(KEYS.getFirst(), "new text")))
+                .isCompleted();
         cluster.getNode(1).kill();
         cluster.startNode(1);
         cluster.simulation.runFor(Duration.ofSeconds(5));

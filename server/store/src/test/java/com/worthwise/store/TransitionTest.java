@@ -1,6 +1,5 @@
 package com.worthwise.store;
 
-
 import static com.worthwise.protocol.KeyRanges.ALL_KEYS;
 import static com.worthwise.store.StoreCluster.TIMEOUT;
 import static com.worthwise.store.StoreCluster.WORKSPACE;

@@ -1,12 +1,9 @@
 package com.worthwise.backup.objects;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.runtime.settings.Settings;
@@ -19,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;

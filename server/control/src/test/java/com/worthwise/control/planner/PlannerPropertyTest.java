@@ -56,8 +56,9 @@ class PlannerPropertyTest {
                     harness.setHealth(address, Health.LOST);
                     harness.runUntilQuiet();
                     assertThat(PlannerHarness.ROLES)
-.filteredOn(role -> role != Role.LOG)
-.allSatisfy(role -> assertThat(harness.model.countReplicas(role)).doesNotContainKey(address));
+                            .filteredOn(role -> role != Role.LOG)
+                            .allSatisfy(role -> assertThat(harness.model.countReplicas(role))
+                                    .doesNotContainKey(address));
                     drainLostDomains(harness);
                     harness.runUntilQuiet();
                 }

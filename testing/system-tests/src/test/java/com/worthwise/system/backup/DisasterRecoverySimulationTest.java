@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DisasterRecoverySimulationTest {
@@ -101,6 +102,18 @@ class DisasterRecoverySimulationTest {
         }
         assertThat(source.cluster.getNode("gateway-1").describeTimelineConflict())
                 .contains("has replaced");
+    }
+
+    @Test
+    @ExpectedToFail("An unreachable bucket must not stop a cluster, and nothing else connects the two")
+    void formerClusterWithoutItsBucketRefusesWritesAfterATakeOver() {
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.restoreBackup(TAKE_OVER);
+
+        bucket.setFaults(SimulatedObjectStore.Faults.UNREACHABLE);
+        source.cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(sendLateWrite()).isEqualTo(503);
     }
 
     @Test

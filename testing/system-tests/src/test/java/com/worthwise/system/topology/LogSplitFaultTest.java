@@ -1,8 +1,5 @@
 package com.worthwise.system.topology;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +20,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults around a log split that one follower misses, and that the other may not apply at once. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -214,7 +213,8 @@ class LogSplitFaultTest {
                 FetchStateRequest.newBuilder().setGroupId(1).setMinStateIndex(1).build();
 
         assertThatThrownBy(() -> cluster.callNode(leaderName, ConsensusMethods.FETCH_STATE, request))
-                .hasMessageFindingMatch("not known to be on a majority" + (randomRow ? "|(?i)corrupt|damaged|checksum" : ""));
+                .hasMessageFindingMatch(
+                        "not known to be on a majority" + (randomRow ? "|(?i)corrupt|damaged|checksum" : ""));
     }
 
     /** A crash in a split left such a database in earlier releases. */
