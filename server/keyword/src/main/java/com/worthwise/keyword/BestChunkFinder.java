@@ -69,8 +69,8 @@ final class BestChunkFinder {
         chunkCount = sources.stream().mapToLong(source -> source.chunkCount).sum();
     }
 
-    List<ScoredChunk> findChunks() {
-        leadingCount = countInitialLeadingTerms();
+    List<ScoredChunk> findChunks(boolean exact) {
+        leadingCount = exact ? termIndexes.length : countInitialLeadingTerms();
         while (true) {
             ChunkSelection selection = new ChunkSelection(sources, storage, count);
             if (tryFillSelection(selection)) {

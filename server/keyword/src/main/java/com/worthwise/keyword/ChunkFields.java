@@ -85,7 +85,8 @@ final class ChunkFields {
     List<Field> fillFields(Term documentTerm, IndexedDocument source, KeywordDocument.Chunk chunk) {
         int workspaceNumber = source.getWorkspaceNumber();
         List<byte[]> textTerms = new ArrayList<>(256);
-        chunk.visitTexts(part -> TextAnalyzer.visitTerms(part, (term, _) -> textTerms.add(term)));
+        chunk.visitTexts(part -> textTerms.addAll(
+                TextAnalyzer.listTerms(TextAnalyzer.removeEncodedData(part), WordAnalyzer.FOR_DOCUMENTS)));
         text.setTerms(workspaceNumber, textTerms);
         workspace.setTerms(workspaceNumber, List.of(EMPTY_TERM));
         workspace.frequency = textTerms.size() + 1;

@@ -40,8 +40,8 @@ public final class ChunkTerms {
         return HashCommon.murmurHash3(hash << Byte.SIZE | frequency);
     }
 
-    static long hashTerm(byte[] term, int length) {
-        return HASHER.hashBytesToLong(term, 0, length) >>> (Long.SIZE - HASH_BITS);
+    static long hashTerm(byte[] term) {
+        return HASHER.hashBytesToLong(term) >>> (Long.SIZE - HASH_BITS);
     }
 
     static int getLength(ByteBuffer terms) {

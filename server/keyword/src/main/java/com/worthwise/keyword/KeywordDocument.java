@@ -34,10 +34,8 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
         /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
         public byte[] analyzeTerms() {
             TermCounter counter = new TermCounter();
-            TextAnalyzer.visitTerms(
-                    textReader.get(), (term, _) -> counter.addTerm(ChunkTerms.hashTerm(term, term.length), 1));
-            TextAnalyzer.visitTerms(
-                    title, (term, _) -> counter.addTerm(ChunkTerms.hashTerm(term, term.length), TITLE_WEIGHT));
+            TextAnalyzer.visitHashes(textReader.get(), (hash, _, _, _) -> counter.addTerm(hash, 1));
+            TextAnalyzer.visitHashes(title, (hash, _, _, _) -> counter.addTerm(hash, TITLE_WEIGHT));
             return counter.encodeTerms();
         }
 
@@ -52,7 +50,8 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** Returns the distinct chunks, in text order. */
     public List<Chunk> listChunks() {
-        byte[] title = joinTitleAndFileName().getBytes(StandardCharsets.UTF_8);
+        byte[] title =
+                joinTitleAndFileName(key, metadata.getHeader().getTitle()).getBytes(StandardCharsets.UTF_8);
         ChunkList chunkList = text.getChunks();
         if (chunkList.getChunkCount() == 0) {
             return title.length == 0 ? List.of() : List.of(new Chunk(ByteString.EMPTY, title, () -> new byte[0]));
@@ -72,8 +71,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     }
 
     /** People know a page by its file's name too, which differs from the title if the file starts with a heading. */
-    private String joinTitleAndFileName() {
-        String title = metadata.getHeader().getTitle();
+    static String joinTitleAndFileName(ByteString key, String title) {
         String documentId = Keys.getDocumentId(key);
         Matcher suffix = PAGE_FILE_SUFFIX.matcher(documentId);
         if (title.isEmpty() || !suffix.find()) {

@@ -2,8 +2,7 @@ package com.worthwise.keyword;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 
 /** The distinct terms of a query. Immutable. */
@@ -12,15 +11,15 @@ public final class QueryTerms {
     public static final int MAX_TERM_COUNT = 512;
 
     private final List<ByteString> terms;
-    /** The first term with each hash. Nearly all terms of a text miss here, without a comparison of bytes. */
-    private final Int2IntOpenHashMap indexesByHash = new Int2IntOpenHashMap(64, 0.1f);
+    private final Long2IntOpenHashMap indexesByHash;
 
     /** {@code terms} is the result of {@link #getTerms}. */
     public QueryTerms(List<ByteString> terms) {
         this.terms = terms;
-        indexesByHash.defaultReturnValue(terms.size());
+        indexesByHash = new Long2IntOpenHashMap(terms.size(), 0.25f);
+        indexesByHash.defaultReturnValue(-1);
         for (int index = 0; index < terms.size(); index++) {
-            indexesByHash.putIfAbsent(Arrays.hashCode(terms.get(index).toByteArray()), index);
+            indexesByHash.put(ChunkTerms.hashTerm(terms.get(index).toByteArray()), index);
         }
     }
 
@@ -42,20 +41,32 @@ public final class QueryTerms {
         return terms;
     }
 
-    /** Returns true if {@code text} has one of the terms. */
+    /** Returns true if {@code text} has one of the terms, and not only another with the same hash. */
     public boolean matchesText(ByteString text) {
         boolean[] found = {false};
-        TextAnalyzer.visitTerms(text.toByteArray(), (term, hash) -> found[0] |= findTerm(term, hash) >= 0);
+        TextAnalyzer.visitHashesWhile(
+                text.toByteArray(),
+                (hash, bytes, start, end) -> found[0] |= findTerm(hash) >= 0 && matchesWord(bytes, start, end),
+                () -> !found[0]);
         return found[0];
     }
 
-    /** Returns the index of {@code term}, or -1. */
-    int findTerm(byte[] term, int hash) {
-        for (int index = indexesByHash.get(hash); index < terms.size(); index++) {
-            if (terms.get(index).equals(UnsafeByteOperations.unsafeWrap(term))) {
-                return index;
+    /** Returns true if a chunk of the document with {@code documentKey} and {@code title} has one of the terms by those. */
+    public boolean matchesTitle(ByteString documentKey, String title) {
+        return matchesText(ByteString.copyFromUtf8(KeywordDocument.joinTitleAndFileName(documentKey, title)));
+    }
+
+    /** Returns the index of a term with {@code hash}, or -1. */
+    int findTerm(long hash) {
+        return indexesByHash.get(hash);
+    }
+
+    private boolean matchesWord(byte[] text, int start, int end) {
+        for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end)) {
+            if (terms.contains(UnsafeByteOperations.unsafeWrap(term))) {
+                return true;
             }
         }
-        return -1;
+        return false;
     }
 }

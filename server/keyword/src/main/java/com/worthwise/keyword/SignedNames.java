@@ -8,9 +8,19 @@ import java.util.regex.Pattern;
 final class SignedNames {
     private static final String WORD_START = "(?<![\\p{IsLatin}\\p{M}0-9])";
 
-    /** A version may follow, as in C++17 and C#10. The sums a+b and c+1 and the link page#top have no such name. */
-    private static final Pattern TRAILING_SIGN = Pattern.compile(WORD_START
-            + "([A-Za-z0-9]++)(\\+\\+|\\+(?![0-9])|#(?![0-9])|(?<![A-Za-z0-9]{2})#)(?![A-Za-z+#])(?:'s\\b)?");
+    /** A word may follow, also after a further plus, as in C++and and C+++Java. */
+    private static final String DOUBLE_PLUS = "\\+\\+(?!\\+(?![A-Za-z.]))";
+    /** The sums a+b and c+1 have no name. */
+    private static final String PLUS = "\\+(?![A-Za-z0-9+#])";
+    /** Only a single letter may be followed by a word or a version, so the links page#top and main.c#L10 have no name. */
+    private static final String SHARP =
+            "(?:#(?![A-Za-z0-9])|(?<![A-Za-z0-9]{2}|[A-Za-z0-9]\\.[A-Za-z])#|(?<=[a-z][A-Z])#)(?!#)";
+
+    private static final Pattern TRAILING_SIGN =
+            Pattern.compile(WORD_START + "([A-Za-z0-9]++)(" + DOUBLE_PLUS + "|" + PLUS + "|" + SHARP + ")(?:'s\\b)?");
+
+    /** The name is the last part of the word, as in VisualC++. */
+    private static final Pattern ENDS_WITH_CAPITAL = Pattern.compile(".*[a-z][A-Z]");
 
     private static final Pattern LEADING_POINT =
             Pattern.compile("(?<![\\p{IsLatin}\\p{M}0-9.])\\.[A-Za-z][A-Za-z0-9]*+");
@@ -36,6 +46,9 @@ final class SignedNames {
                 .replaceAll(name -> {
                     String base = name.group(1);
                     consumer.accept(base.toLowerCase(Locale.ROOT) + name.group(2));
+                    if (ENDS_WITH_CAPITAL.matcher(base).matches()) {
+                        consumer.accept(base.substring(base.length() - 1).toLowerCase(Locale.ROOT) + name.group(2));
+                    }
                     return base.length() == 1 && Character.isLetter(base.charAt(0)) ? " " : base + " ";
                 });
     }

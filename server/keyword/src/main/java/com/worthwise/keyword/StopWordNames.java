@@ -74,7 +74,7 @@ final class StopWordNames extends TokenFilter {
         };
     }
 
-    private static boolean isCapitalizedStopWord(CharSequence word) {
+    static boolean isCapitalizedStopWord(CharSequence word) {
         for (int index = 0; index < word.length(); index++) {
             if (word.charAt(index) < 'A' || word.charAt(index) > 'Z') {
                 return false;

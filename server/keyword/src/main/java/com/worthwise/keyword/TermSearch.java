@@ -32,7 +32,7 @@ public final class TermSearch {
         for (int index = 0; index < hashes.length; index++) {
             int requiredIndex = index - request.getTermsCount();
             ByteString term = requiredIndex < 0 ? request.getTerms(index) : request.getRequiredTerms(requiredIndex);
-            hashes[index] = ChunkTerms.hashTerm(term.toByteArray(), term.size());
+            hashes[index] = ChunkTerms.hashTerm(term.toByteArray());
         }
         PageBatch batch = new PageBatch(storage);
         int chunkCount = 0;
@@ -80,7 +80,7 @@ public final class TermSearch {
                         new TermWeights(statistics, termIndex -> matchCounts[termIndex] > 0),
                         request.getRequiredTermsCount() > 0 && request.getRequiredTermsSuffice(),
                         count)
-                .findChunks();
+                .findChunks(request.getExact());
     }
 
     private long[] countMatches() {

@@ -18,7 +18,6 @@ import org.apache.lucene.util.SmallFloat;
 /** Scores documents for one query by analyzing their text. For use by one thread. */
 public final class TextScan {
     private final QueryTerms terms;
-    private final PrefixFilter prefixFilter;
     private final DocumentMatcher matcher;
     private final List<Match> matches = new ArrayList<>();
     private final long[] matchCounts;
@@ -37,7 +36,6 @@ public final class TextScan {
 
     public TextScan(QueryTerms terms, DocumentFilter filter) {
         this.terms = terms;
-        prefixFilter = new PrefixFilter(terms.getTerms());
         matcher = new DocumentMatcher(filter);
         matchCounts = new long[terms.getTerms().size()];
         frequencies = new int[matchCounts.length];
@@ -57,7 +55,7 @@ public final class TextScan {
                 return false;
             }
             long previousTermCount = termCount;
-            chunk.visitTexts(text -> TextAnalyzer.visitTerms(text, prefixFilter, this::countTerm));
+            chunk.visitTexts(text -> TextAnalyzer.visitHashes(text, (hash, _, _, _) -> countTerm(hash)));
             chunkCount++;
             char[] occurrences = takeOccurrences();
             if (visible && occurrences.length > 0) {
@@ -95,9 +93,9 @@ public final class TextScan {
                 .toList();
     }
 
-    private void countTerm(byte[] term, int hash) {
+    private void countTerm(long hash) {
         termCount++;
-        int termIndex = term.length == 0 ? -1 : terms.findTerm(term, hash);
+        int termIndex = terms.findTerm(hash);
         if (termIndex >= 0 && frequencies[termIndex]++ == 0) {
             matchedTermIndexes[matchedTermCount++] = termIndex;
             matchCounts[termIndex]++;

@@ -57,6 +57,8 @@ final class WordAnalyzer extends Analyzer {
     /** A longer term is replaced by its hash. */
     private static final int MAX_TERM_BYTES = 255;
 
+    private static final ThreadLocal<AsciiAnalyzer> ASCII_ANALYZERS = ThreadLocal.withInitial(AsciiAnalyzer::new);
+
     private final boolean emitsUnigrams;
     private final CharArraySet stopWords;
 
@@ -65,8 +67,14 @@ final class WordAnalyzer extends Analyzer {
         this.stopWords = stopWords;
     }
 
-    /** Returns the terms of {@code word} in UTF-8. */
-    List<byte[]> listTerms(String word) {
+    /** Returns the terms of the word from {@code start} to {@code end} of {@code text}. Both are in UTF-8. */
+    List<byte[]> listTerms(byte[] text, int start, int end) {
+        List<byte[]> terms = ASCII_ANALYZERS.get().listTerms(text, start, end, emitsUnigrams, stopWords);
+        return terms != null ? terms : runFilters(new String(text, start, end - start, StandardCharsets.UTF_8));
+    }
+
+    /** Defines the terms of every word. */
+    List<byte[]> runFilters(String word) {
         List<byte[]> terms = new ArrayList<>(1);
         String folded = (isAscii(word) ? word : SpellingVariants.foldVariants(word)).replace('`', '\'');
         String text =

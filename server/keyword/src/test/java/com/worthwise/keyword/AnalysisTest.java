@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.Base64;
 import java.util.List;
-import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,21 @@ class AnalysisTest {
             C++           | “C++’s” rules
             c#            | (C#10)
             C#            | C♯
+            C#            | C#+Java
+            Java          | C#+Java
+            F#            | C#+F#
+            C#            | C#and
+            C#            | C#Programming
+            Gtk#          | Gtk#+Mono
+            C++           | C++and
+            C++           | C+++Java
+            C++           | C+++.NET
+            C++           | C++Builder
+            builder       | C++Builder
+            C#            | C++C#
+            C++           | VisualC++
+            C#            | learnC#10
+            Notepad++     | Notepad++and
             C#            | Markdown escapes C\\#
             C++           | C\\+\\+ guide
             users         | C:\\Users\\ann
@@ -128,6 +144,10 @@ class AnalysisTest {
             C++      | Appendix C
             C#       | Appendix C
             C#       | C++
+            C#       | main.c#L10
+            C#       | C##
+            C        | C#+Java
+            C++      | ABC++
             C        | C++ and C#
             F#       | 70 F
             A+       | grade A
@@ -185,6 +205,34 @@ class AnalysisTest {
         assertThat(countMatchedTerms("flow checkout", text)).isEqualTo(2);
     }
 
+    /** The alphabets are Base58, Base62 and URL-safe Base64. */
+    @ParameterizedTest
+    @CsvSource({"58,88,10", "58,87,32", "58,64,10", "62,64,10", "62,100,10", "64,86,10"})
+    void findsEachIdOfAList(int alphabetSize, int idLength, int separator) {
+        String alphabet = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz0OIl-_";
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> ids = Stream.generate(() -> random.ints(idLength, 0, alphabetSize)
+                        .mapToObj(index -> alphabet.substring(index, index + 1))
+                        .collect(Collectors.joining()))
+                .limit(9)
+                .toList();
+        String text = String.join(Character.toString(separator), ids);
+        assertThat(ids).allMatch(id -> matchesText(id, text));
+    }
+
+    @Test
+    void wrappedBase64HasNoTerms() {
+        byte[] data = new byte[570];
+        new SplittableRandom(1).nextBytes(data);
+        for (String encoded : List.of(
+                Base64.getMimeEncoder().encodeToString(data),
+                Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(data) + "=",
+                Base64.getMimeEncoder()
+                        .encodeToString("Some plain text".repeat(38).getBytes(UTF_8)))) {
+            assertThat(TextAnalyzer.removeEncodedData(encoded.getBytes(UTF_8))).isEmpty();
+        }
+    }
+
     @Test
     void wordWithManyPartsGetsNoPairs() {
         assertThat(matchesText("github", "createGitHubClientForUser")).isTrue();
@@ -225,12 +273,11 @@ class AnalysisTest {
         String prefix = "k".repeat(1000);
         assertThat(matchesText(prefix + "1", prefix + "1")).isTrue();
         assertThat(matchesText(prefix + "1", prefix + "2")).isFalse();
-        TextAnalyzer.visitTerms(
-                "ก".repeat(50_000).getBytes(UTF_8),
-                (term, _) -> assertThat(term).hasSizeLessThan(256));
+        assertThat(TextAnalyzer.listTerms("ก".repeat(50_000).getBytes(UTF_8), WordAnalyzer.FOR_DOCUMENTS))
+                .allSatisfy(term -> assertThat(term).hasSizeLessThan(256));
     }
 
-    /** A term that a second analysis returns as the same array was retained. The words consist of Han or of squared katakana. */
+    /** The words consist of Han or of squared katakana. */
     @ParameterizedTest
     @ValueSource(ints = {0x4E00, 0x3310})
     void cacheRetainsABoundedNumberOfTerms(int firstCodePoint) {
@@ -243,11 +290,9 @@ class AnalysisTest {
                                 5)
                         .getBytes(UTF_8))
                 .toList();
-        Set<byte[]> terms = Collections.newSetFromMap(new IdentityHashMap<>());
-        words.forEach(word -> TextAnalyzer.visitTerms(word, (term, _) -> terms.add(term)));
-        int termCount = terms.size();
-        words.reversed().forEach(word -> TextAnalyzer.visitTerms(word, (term, _) -> terms.remove(term)));
-        assertThat(termCount - terms.size()).isLessThanOrEqualTo(9 * 4096);
+        WordCache cache = new WordCache();
+        words.forEach(word -> cache.visitHashes(word, 0, word.length, (_, _, _, _) -> {}));
+        assertThat(cache.countObjectBytes()).isLessThanOrEqualTo(words.size() * (15 + 9L * Long.BYTES));
     }
 
     private static long countMatchedTerms(String query, String text) {

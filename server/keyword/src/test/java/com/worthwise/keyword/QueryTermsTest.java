@@ -76,42 +76,58 @@ class QueryTermsTest {
                     .map(index -> alphabet[index])
                     .toArray();
             byte[] text = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
-            List<String> terms = new ArrayList<>();
-            TextAnalyzer.visitTerms(text, (term, _) -> terms.add(new String(term, StandardCharsets.UTF_8)));
-            assertThat(terms.stream().sorted().toList())
+            assertThat(listCachedHashes(text))
                     .isEqualTo(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
-                            .map(term -> new String(term, StandardCharsets.UTF_8))
-                            .sorted()
+                            .map(ChunkTerms::hashTerm)
                             .toList());
         }
     }
 
     @Test
-    void prefixFilterKeepsEveryTermOfTheQueryAndTheTermCount() {
-        SplittableRandom random = new SplittableRandom(1);
-        String[] parts =
-                ("a b e i l s t y z A Z 1 é _ . ' ` { + # IT ies sses eed ed ing ational tional enci izer bli alli ousli ization"
-                                + " iveness aliti iviti ility bility logi icate ative alize ical ful ness ement ion")
-                        .split(" ", -1);
-        PrefixFilter unrelated = new PrefixFilter(List.of());
-        for (int round = 0; round < 100_000; round++) {
-            String word = random.ints(random.nextInt(1, 6), 0, parts.length)
-                    .mapToObj(index -> parts[index])
-                    .collect(Collectors.joining());
-            byte[] text = (word + " ".repeat(random.nextInt(10))).getBytes(StandardCharsets.UTF_8);
-            List<ByteString> expected = new ArrayList<>();
-            TextAnalyzer.visitTerms(text, (term, _) -> expected.add(ByteString.copyFrom(term)));
-            assertThat(listTerms(text, new PrefixFilter(expected))).as(word).isEqualTo(expected);
-            assertThat(listTerms(text, unrelated)).as(word).hasSameSizeAs(expected);
-        }
-        assertThat(listTerms("Rejected words          ".getBytes(StandardCharsets.UTF_8), unrelated))
-                .containsOnly(ByteString.EMPTY);
+    void cacheReturnsTheTermOfEachWordWhileThreadsReplaceItsEntries() {
+        IntStream.range(0, 8).parallel().forEach(seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            for (int round = 0; round < 100_000; round++) {
+                byte[] word = ("x00000000" + random.nextInt(300_000)).getBytes(StandardCharsets.UTF_8);
+                assertThat(listCachedHashes(word).equals(List.of(ChunkTerms.hashTerm(word))))
+                        .isTrue();
+            }
+        });
     }
 
-    private static List<ByteString> listTerms(byte[] text, PrefixFilter filter) {
-        List<ByteString> terms = new ArrayList<>();
-        TextAnalyzer.visitTerms(text, filter, (term, _) -> terms.add(ByteString.copyFrom(term)));
-        return terms;
+    @Test
+    void asciiPathGivesTheTermsOfTheFilters() {
+        SplittableRandom random = new SplittableRandom(1);
+        String[] parts =
+                ("a b e i l s t y z A Z 0 1 555 é _ - . _ - . ' ` + # IT The not URL Name Id ies sses eed ed ing ational tional enci izer"
+                                + " bli alli ousli ization iveness aliti iviti ility bility logi icate ative alize ical ful ness ement ion")
+                        .split(" ", -1);
+        for (int round = 0; round < 60_000; round++) {
+            String word = random.ints(random.nextInt(1, 8), 0, parts.length)
+                    .mapToObj(index -> parts[index])
+                    .collect(Collectors.joining());
+            byte[] text = word.getBytes(StandardCharsets.UTF_8);
+            WordAnalyzer analyzer = List.of(
+                            WordAnalyzer.FOR_DOCUMENTS, WordAnalyzer.FOR_QUERIES, WordAnalyzer.FOR_STOP_WORD_QUERIES)
+                    .get(round % 3);
+            assertThat(analyzer.listTerms(text, 0, text.length).toArray())
+                    .as(word)
+                    .isEqualTo(analyzer.runFilters(word).toArray());
+        }
+    }
+
+    @Test
+    void termWithTheSameHashDoesNotMatch() {
+        assertThat(listCachedHashes("k503221".getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(listCachedHashes("k2406207".getBytes(StandardCharsets.UTF_8)));
+        assertThat(matchesText("k503221", "k2406207")).isFalse();
+        assertThat(matchesText("k503221", "k2406207 k503221")).isTrue();
+    }
+
+    private static List<Long> listCachedHashes(byte[] text) {
+        List<Long> hashes = new ArrayList<>();
+        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> hashes.add(hash));
+        return hashes;
     }
 
     private static boolean matchesText(String query, String text) {

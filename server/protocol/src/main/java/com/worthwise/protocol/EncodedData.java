@@ -20,6 +20,9 @@ public final class EncodedData {
     /** PEM wraps at 64 characters and MIME at 76. */
     private static final int MIN_WRAPPED_LINE_BYTES = 60;
 
+    private static final int MIME_LINE_BYTES = 76;
+    private static final int MAX_WRAPPED_LINE_BYTES = 80;
+
     private static final ByteString DATA_URI_MARKER = ByteString.copyFromUtf8(";base64,");
     private static final ByteString SPACE = ByteString.copyFromUtf8(" ");
 
@@ -30,10 +33,27 @@ public final class EncodedData {
      * The result is empty if {@code text} is only data.
      */
     public static ByteString removeData(ByteString text) {
+        return removeData(text, false);
+    }
+
+    /**
+     * The same for keyword search, which must find each ID of a list. Several lines are then data only if they have a usual width, and
+     * a character or the width that only wrapped Base64 has.
+     */
+    public static ByteString removeDataExceptIds(ByteString text) {
+        return removeData(text, true);
+    }
+
+    private static ByteString removeData(ByteString text, boolean keepsIds) {
         ByteString result = ByteString.EMPTY;
         int copiedEnd = 0;
+        int listEnd = 0;
         for (int start = findRunStart(text, 0); start >= 0; ) {
-            int end = findWrappedEnd(text, start);
+            int end = start < listEnd ? listEnd : findWrappedEnd(text, start);
+            if (keepsIds && (start < listEnd || !isWrappedData(text, start, end))) {
+                listEnd = end;
+                end = findRunEnd(text, start);
+            }
             if (isData(text, start, end)) {
                 result = appendPart(result, text.substring(copiedEnd, start));
                 copiedEnd = end;
@@ -91,6 +111,21 @@ public final class EncodedData {
             end = nextEnd;
         }
         return end;
+    }
+
+    private static boolean isWrappedData(ByteString text, int start, int end) {
+        int maxLineBytes = 0;
+        for (int lineStart = start; lineStart < end; lineStart++) {
+            int lineEnd = findRunEnd(text, lineStart);
+            maxLineBytes = Math.max(maxLineBytes, lineEnd - lineStart);
+            // The letter of an escaped line break is not part of the next line.
+            lineStart = lineEnd < end && text.byteAt(lineEnd) == '\\' ? lineEnd + 1 : lineEnd;
+        }
+        boolean hasBase64Sign =
+                countCharacters(text, start, end, '+', '+') + countCharacters(text, start, end, '/', '/') > 0;
+        return text.substring(0, start).endsWith(DATA_URI_MARKER)
+                || maxLineBytes == MIME_LINE_BYTES
+                || (maxLineBytes <= MAX_WRAPPED_LINE_BYTES && hasBase64Sign);
     }
 
     private static boolean isData(ByteString text, int start, int end) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class KeywordScanner implements ShardScanner {
     private final ShardPlan plan;
     private final SearchQuery query;
+    private final QueryTerms terms;
     /** The shards that returned no statistics. They are not searched, because their scores would not be comparable. */
     private final Map<Long, ShardAnswer<SearchKeywordsResponse>> missingAnswersByShardId = new HashMap<>();
 
@@ -37,6 +38,7 @@ final class KeywordScanner implements ShardScanner {
         this.plan = plan;
         this.query = query;
         this.template = template;
+        terms = new QueryTerms(template.getTermsList());
     }
 
     @Override
@@ -77,14 +79,12 @@ final class KeywordScanner implements ShardScanner {
         return incomplete;
     }
 
-    /** The join checks the text by its hash, but the shard can have matched a title that has since been replaced. */
+    /** The shard can have matched another term with the same hash, or a title that has since been replaced. */
     @Override
     public boolean acceptsHit(Hit hit) {
-        if (hit.row().getVersion() == hit.candidate().getVersion()) {
-            return true;
-        }
-        QueryTerms terms = new QueryTerms(template.getTermsList());
-        return terms.matchesText(hit.parseHeader().getTitleBytes()) || terms.matchesText(hit.text());
+        return terms.matchesText(hit.text())
+                || terms.matchesTitle(
+                        hit.candidate().getDocumentKey(), hit.parseHeader().getTitle());
     }
 
     /**

@@ -4,11 +4,10 @@ import com.google.protobuf.ByteString;
 import com.worthwise.keyword.DocumentTerms;
 import com.worthwise.keyword.QueryTerms;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToDoubleFunction;
@@ -23,7 +22,7 @@ final class ExactBm25 {
     private static final double LENGTH_WEIGHT = 0.75;
     private static final int TITLE_WEIGHT = 2;
 
-    private final Map<ByteString, Integer> indexesByTerm = new HashMap<>();
+    private final Long2IntOpenHashMap indexesByTerm = new Long2IntOpenHashMap();
     private final AtomicLongArray matchCounts;
     private final LongAdder chunkCount = new LongAdder();
     private final LongAdder termCount = new LongAdder();
@@ -35,8 +34,8 @@ final class ExactBm25 {
     }
 
     ExactBm25(List<String> queries) {
-        queries.forEach(
-                query -> listTerms(query).forEach(term -> indexesByTerm.putIfAbsent(term, indexesByTerm.size())));
+        queries.forEach(query -> listTerms(query)
+                .forEach(term -> indexesByTerm.putIfAbsent(DocumentTerms.hashTerm(term), indexesByTerm.size())));
         matchCounts = new AtomicLongArray(indexesByTerm.size());
     }
 
@@ -58,7 +57,7 @@ final class ExactBm25 {
     /** A score is a share of the highest possible one, and 0 for a chunk without any term of {@code query}. */
     ToDoubleFunction<ChunkTerms> createScorer(String query) {
         int[] termIndexes = listTerms(query).stream()
-                .mapToInt(term -> indexesByTerm.getOrDefault(term, -1))
+                .mapToInt(term -> indexesByTerm.getOrDefault(DocumentTerms.hashTerm(term), -1))
                 .filter(index -> index >= 0 && matchCounts.get(index) > 0)
                 .toArray();
         double[] weights = Arrays.stream(termIndexes)
@@ -82,10 +81,10 @@ final class ExactBm25 {
     }
 
     private void countTerms(byte[] text, int weight, ChunkTerms chunk) {
-        DocumentTerms.visitTerms(text, term -> {
+        DocumentTerms.visitHashes(text, hash -> {
             chunk.length += weight;
-            Integer index = indexesByTerm.get(term);
-            if (index != null) {
+            int index = indexesByTerm.getOrDefault(hash, -1);
+            if (index >= 0) {
                 chunk.frequenciesByTermIndex.addTo(index, weight);
             }
         });
