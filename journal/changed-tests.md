@@ -160,7 +160,8 @@ A second reader (a model), who wrote none of these changes, compared them with `
 | `DisasterRecoverySimulationTest.formerClusterRefusesWritesOnce*` | The former cluster's clock stood still during the take-over, which only a read of the bucket for each write could pass. Both simulations now advance together, and the new cluster must also have every write that the former acknowledged |
 | `DisasterRecoverySimulationTest.workspaceOfALostPartition*` | Deleted: that partition is no longer empty. `lostPartitionIsFilled*` has its assertions |
 | `BackupSimulationTest.refusesRequestsToAWorkspaceWhose*` | A restart no longer ends a restore, so missing objects do. The assertions are the same |
-| `ZoneLossSimulationTest` | The random case failed 7 of 45 extra seeds. Three showed a bug, which is fixed. Four lost a zone into which a repair had put a majority, and the case now loses a second zone only without repairs. Placement has since forbidden such a majority, so undo that restriction. `powerLossWaitsForOneCommand*` retries until a gateway answers |
+| `ZoneLossSimulationTest` | The random case failed 7 of 45 extra seeds. Three showed a bug, which is fixed. Four lost a zone into which a repair had put a majority, which placement now forbids. The case again loses a second zone also after repairs. `powerLossWaitsForOneCommand*` retries until a gateway answers |
+| `WalDamageTest` | Its setup lets C receive the entries that start the leader's term before C is killed. In one schedule, the zeroed header had otherwise destroyed the only copies of one |
 
 ## With entries that carry outcomes, and imports that keep later changes
 

@@ -18,9 +18,29 @@ same in both. So either B waits for C, or B and C must not commit without tellin
 | A fence that expires | Not built: safety would depend on clocks, which stop in a suspended virtual machine |
 | **A fence for each replica, in the memory of its peers** | Chosen. No stored format changes, and any one witness can revoke it |
 
-**The price.** C is cut off or paused for over 8 s, A is lost before C is back, and C returns without a restart. B and C used to continue. Now the controller waits for A
-or for `recover --trust-disks`. A C that had restarted needed A before too, so an ended process is fenced after 1 s, and a silent one only after 8 s.
-Two voters that restart together beside a lost zone also wait, since each has lost the other's fence.
+## The two waits
+
+The first version had a regression. C is paused for 12 s, A is killed, and C returns: B and C used to continue, and now waited for A to discard B's fence.
+
+The first guess was that C's memory could end that wait, since C never restarted. But the fence protects against B's *next* disk. If A is only cut off, B and C commit, C
+goes silent and B is restored from a copy, then A and B see exactly a crash of B beside a lost C. One of the two histories must wait. Both models lose a write with that rule
+(`REVOCATION_FOR_RUNNING_PEER`, `REVOCATION_BY_WITNESS`).
+
+| Option | Result |
+|---|---|
+| Never fence a voter that is only silent | No regression, but every crash beside a powered-off zone needs an operator. That is the likelier history |
+| Revoke when the witness refuses connections | Not built: a firewall that rejects packets looks the same |
+| **Revoke when the witness's process has exited** | Chosen. Its kernel closes an idle connection in order, and then refuses new ones. It does not cover a second machine that is silent, and it trusts that no TCP proxy exits by itself |
+
+The connection must be idle, because a socket with unread data is reset instead. The delay before a fence fell from 8 to 2 s: it only decides which of the two waits
+a second fault in that interval causes. A crash before the fence must wait (`FENCE_BEFORE_RESTART`).
+
+**Two voters that restart together** had each lost the other's fence. Fences on the witness's disk lose a write together with the revocation at an exit
+(`FENCE_ONLY_IN_MEMORY`), so two crashes still wait. Two clean stops do not: each witness stores which process of the owner it saw last, and so confirms that owner's seal.
+
+**A lost write, found by reading.** An owner could advertise a fence to A while an earlier one at C was not yet revoked. It then restarted through C, committed with C, and restarted from an old disk
+through A. No release had that rule. 300,000 random runs had missed it, and a scheduler with longer and idle phases found it in none of 20,000. So `FenceModel` enumerates all states of one owner and two witnesses.
+It finds that loss within 192,000 states, and none in the 2.9 million states of two fences and three restarts with every condition in force.
 
 ## The model
 
@@ -45,7 +65,7 @@ The corrected model had no violation in 300,000 runs of each of its eight config
 The model has no fsync delay, learners or snapshots. `WitnessedFenceTest` and `ZoneLossSimulationTest` run the real code.
 
 The zone simulation passed its first 6 seeds, and failed 7 of 45 further ones. In three, a voter that is no seed came back empty, and only a controller leader would have told it to
-create its replica. Its witnesses now do. In four, a repair during the first outage had put a majority in the zone that was lost next. Placement still allows that, so the simulation loses a second zone only without repairs.
+create its replica. Its witnesses now do. In four, a repair during the first outage had put a majority in the zone that was lost next. Placement has since forbidden that.
 
 ## Trusting disks
 

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.ConfirmTermRequest;
+import com.worthwise.consensus.message.ControllerSeal;
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.FenceRequest;
@@ -337,7 +338,15 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     void stopGracefully() {
         context.loop()
-                .execute(() -> getLifecycle().stopGracefully(() -> closeReplica("the node is stopping", () -> {})));
+                .execute(() -> getLifecycle().stopGracefully(() -> {
+                    ControllerSeal fences = getLifecycle().fenceOwner.createSeal();
+                    closeReplica("the node is stopping", () -> {
+                        if (fences.hasOwnFence() || fences.getWitnessedFencesCount() > 0) {
+                            context.host().wal.syncNow();
+                            context.host().controllerSeal.writeSeal(fences, context.log());
+                        }
+                    });
+                }));
     }
 
     @Override

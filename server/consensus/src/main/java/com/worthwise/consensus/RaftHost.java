@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.FenceRequest;
 import com.worthwise.consensus.message.FenceResponse;
@@ -316,6 +317,8 @@ public final class RaftHost {
                 ConsensusMethods.READ_ROWS,
                 request -> getReplica(request.getGroupId()).readRows(request.getQuery()));
         transport.registerHandler(ConsensusMethods.EXCHANGE_FENCE, this::exchangeFence);
+        transport.registerHandler(
+                ConsensusMethods.GET_PROCESS_ID, _ -> CompletableFuture.completedFuture(Int64Value.of(host.processId)));
         new TrustDisksHandler(host, replicasByGroupId).registerHandlers(transport);
         transport.registerHandler(ConsensusMethods.MANAGE_QUARANTINE, this::manageQuarantine);
         transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());

@@ -226,6 +226,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .setRecordedMembership(context.getRecordedMembership())
                 .setTrusted(trusted)
                 .setWitnessedFence(fenceWitness.reportFence(request.getStartingReplicaId()))
+                .setConfirmedFence(fenceWitness.confirmFence(request))
                 .build();
         context.log().runWhenDurable(() -> response.complete(report));
     }
@@ -374,6 +375,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     void forceRecovery(RecoveryStep step) {
         LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
         stopAllPhases("recovery was forced");
+        fenceWitness.discardSealedFences();
         int highestKnownTerm = Math.max(content.getTerm(), step.getForceAfterTerm());
         findReplayConflict()
                 .ifPresentOrElse(
@@ -474,6 +476,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         restartRule = new RestartRule(
                 context,
                 createReports(List.of()),
+                fenceWitness,
                 record.getInitialMembersList(),
                 lostAddresses,
                 this::handleAllReports);
@@ -487,6 +490,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
             return;
         }
         fenceOwner.inheritFences(reports);
+        fenceWitness.discardSealedFences();
         String bestAddress = reports.findBestAddress();
         LostEntryCheck lostEntries = new LostEntryCheck(reports, context.self().getAddress());
         if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {

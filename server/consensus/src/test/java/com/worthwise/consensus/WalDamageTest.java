@@ -29,6 +29,8 @@ final class WalDamageTest {
         cluster.moveLeadership(GROUP, A);
         cluster.moveLeadership(OTHER_GROUP, A);
         cluster.awaitConvergence(GROUP);
+        // Convergence covers commands only, and C must also have the entries that start the leader's term.
+        cluster.runFor(100);
         cluster.getNode(C).kill();
         NAMES.forEach(name -> assertThat(cluster.awaitStatus(cluster.proposeNamed(GROUP, A, name, 100)))
                 .isNull());

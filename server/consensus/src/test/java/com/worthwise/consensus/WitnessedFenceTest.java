@@ -68,6 +68,88 @@ final class WitnessedFenceTest {
         assertThat(cluster.findLeader(CONTROLLER)).isIn(B, C);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedVoterReplacesAWitnessThatHasExited(boolean paused) {
+        if (paused) {
+            cluster.getNode(C).pause();
+            cluster.runFor(FENCE_MILLIS);
+        } else {
+            fenceC();
+        }
+        SimulatedDisk oldDisk = copyDiskOfB();
+        cluster.getNode(A).kill();
+        cluster.network.healPartitions();
+        cluster.getNode(C).resume();
+
+        cluster.writeCommands(CONTROLLER, 1);
+
+        cluster.getNode(C).crash();
+        cluster.startNode(A);
+        assertOldDiskWaitsFor(oldDisk, List.of(C));
+    }
+
+    /** C keeps the first fence. With a second one at A, B could restart through C, commit with it, and then restart through A. */
+    @Test
+    void advertisesNoFenceWhoseWitnessesLackAnUnrevokedOne() {
+        cluster.moveLeadership(CONTROLLER, C);
+        SimulatedDisk oldDisk = copyDiskOfB();
+        cutLinkOfB(A);
+        cutLinkOfB(C);
+        cluster.getNode(B).crash();
+        cutLinkOfB(A);
+        cluster.startNode(B);
+        cluster.runFor(FENCE_MILLIS);
+        cluster.network.isolateMachine(A);
+        cluster.runFor(2000);
+        cluster.writeCommands(CONTROLLER, 1);
+
+        cluster.getNode(B).crash();
+        cluster.getNode(C).crash();
+        cluster.network.healPartitions();
+
+        assertOldDiskWaitsFor(oldDisk, List.of(C));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void votersRestartAfterCleanStopsBesideAFencedMinority(int voterCount) {
+        List<String> lostAddresses = voterCount == 3 ? List.of(C) : addTwoVoters();
+        lostAddresses.forEach(cluster.network::isolateMachine);
+        cluster.runFor(FENCE_MILLIS);
+
+        for (int round = 0; round < 2; round++) {
+            List.of(A, B).forEach(cluster::stopNodes);
+            cluster.startNode(A);
+            cluster.runFor(5000L * round);
+            cluster.startNode(B);
+            cluster.writeCommands(CONTROLLER, 1);
+            cluster.runFor(3000);
+        }
+
+        cluster.network.healPartitions();
+        assertThat(cluster.awaitConvergence(CONTROLLER)).hasSize(3);
+    }
+
+    /** The second process of B inherits the same fence, and revokes it after A has sealed it. */
+    @Test
+    void witnessDoesNotConfirmTheSealOfAnEarlierProcess() {
+        fenceC();
+        cluster.stopNodes(B);
+        SimulatedDisk sealedDisk = copyDiskOfB();
+        cluster.startNode(B);
+        cluster.writeCommands(CONTROLLER, 1);
+        cluster.runFor(3000);
+        cluster.stopNodes(A);
+        cluster.network.healPartitions();
+        cluster.writeCommands(CONTROLLER, 1);
+        cluster.getNode(B).crash();
+        cluster.getNode(C).crash();
+        cluster.startNode(A);
+
+        assertOldDiskWaitsFor(sealedDisk, List.of(C));
+    }
+
     @Test
     void formsNoQuorumWithAFencedVoterBeforeAWitnessKnows() {
         fenceC();
@@ -157,6 +239,13 @@ final class WitnessedFenceTest {
 
     private void fenceC() {
         cluster.network.isolateMachine(C);
+        cluster.runFor(FENCE_MILLIS);
+    }
+
+    private void cutLinkOfB(String address) {
+        cluster.network.healPartitions();
+        cluster.network.blockLink(B, address);
+        cluster.network.blockLink(address, B);
         cluster.runFor(FENCE_MILLIS);
     }
 

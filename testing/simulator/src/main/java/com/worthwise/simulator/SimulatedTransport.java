@@ -18,6 +18,7 @@ import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.simulator.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,8 @@ final class SimulatedTransport implements Transport {
     private final List<Consumer<String>> disconnectListeners = new ArrayList<>();
     private final Set<SimulatedTransport> connectedClients = new LinkedHashSet<>();
     private final Map<Long, Runnable> resetsByOpenCallId = new LinkedHashMap<>();
+    private final Set<String> closedAddresses = new HashSet<>();
+    private final Set<String> exitedAddresses = new HashSet<>();
     private long nextCallId;
     private HttpHandler httpHandler = _ -> CompletableFuture.completedFuture(HttpResponse.ofText(404, "no handler"));
 
@@ -112,6 +115,11 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public boolean hasExited(String address, RpcMethod<?, ?> method) {
+        return exitedAddresses.contains(address);
+    }
+
+    @Override
     public void setTimelineId(long timelineId) {
         timelineFilter.setTimelineId(timelineId);
     }
@@ -181,6 +189,8 @@ final class SimulatedTransport implements Transport {
         }
         SimulatedTransport server = serverNode.getSimulatedTransport();
         server.connectedClients.add(this);
+        closedAddresses.remove(address);
+        exitedAddresses.remove(address);
         long callId = server.nextCallId++;
         server.resetsByOpenCallId.put(callId, () -> resetConnection(address, this, call, RpcStatus.CONNECTION_LOST));
         call.whenComplete((_, _) -> server.resetsByOpenCallId.remove(callId));
@@ -193,6 +203,11 @@ final class SimulatedTransport implements Transport {
                 serverAddress,
                 client.node.getAddress(),
                 () -> client.node.runTask(() -> {
+                    if (status == RpcStatus.CONNECTION_LOST) {
+                        client.closedAddresses.add(serverAddress);
+                    } else if (client.closedAddresses.contains(serverAddress)) {
+                        client.exitedAddresses.add(serverAddress);
+                    }
                     call.completeExceptionally(new RpcException(status, "connection to " + serverAddress + " failed"));
                     client.disconnectListeners.forEach(listener -> listener.accept(serverAddress));
                 }));

@@ -1,6 +1,7 @@
 package com.worthwise.consensus.replica;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.FenceRequest;
 import com.worthwise.consensus.message.FenceResponse;
@@ -64,6 +65,10 @@ public final class ConsensusMethods {
 
     public static final RpcMethod<Empty, TrustDisksResponse> TRUST_LOCAL_DISK =
             new RpcMethod<>(133, "raft_trust_local_disk", Empty.parser(), TrustDisksResponse.parser());
+
+    /** Returns the recipient's process ID. Its block has no other method, as {@code Transport.hasExited} requires. */
+    public static final RpcMethod<Empty, Int64Value> GET_PROCESS_ID =
+            new RpcMethod<>(1000, "raft_get_process_id", Empty.parser(), Int64Value.parser());
 
     private ConsensusMethods() {}
 }

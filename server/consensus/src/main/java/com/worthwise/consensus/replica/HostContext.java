@@ -18,6 +18,10 @@ public final class HostContext {
     public final WriteAheadLog wal;
     public final NodeEpochs epochs;
     public final SealFile seal;
+    public final ControllerSealFile controllerSeal;
+    /** Random and not 0. */
+    public final long processId;
+
     public final DiskTrust diskTrust;
     public final NewChildren newChildren = new NewChildren();
     public final ConsensusMetrics metrics;
@@ -47,6 +51,8 @@ public final class HostContext {
         this.wal = wal;
         this.epochs = epochs;
         this.seal = seal;
+        this.controllerSeal = new ControllerSealFile(environment.getDisk());
+        this.processId = environment.createRandom().nextLong() | 1;
         this.diskTrust =
                 new DiskTrust(environment.getClock(), environment.getSettings().get(ConsensusSettings.TRUST_DISKS));
         this.metrics = metrics;

@@ -60,7 +60,7 @@ public final class SealFile {
         }
     }
 
-    private static StopSeal.Log describeLog(long logId, LogContent content) {
+    static StopSeal.Log describeLog(long logId, LogContent content) {
         return StopSeal.Log.newBuilder()
                 .setLogId(logId)
                 .setTerm(content.getTerm())

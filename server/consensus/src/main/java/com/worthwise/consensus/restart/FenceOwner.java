@@ -1,5 +1,6 @@
 package com.worthwise.consensus.restart;
 
+import com.worthwise.consensus.message.ControllerSeal;
 import com.worthwise.consensus.message.FenceRequest;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.WitnessedFence;
@@ -11,6 +12,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +32,13 @@ import org.slf4j.LoggerFactory;
  * <p>The replica promises the members that answer, its witnesses, to accept Raft messages only from them. It keeps the promise, across
  * restarts too, until a witness has discarded the fence. So if all witnesses report the fence to a later incarnation, their reports cover
  * every quorum that the replica has been in, whatever its disk holds. Safety depends on none of the delays.
+ *
+ * <p>A witness discards the fence on request, or by exiting. If all witnesses are silent, the replica cannot accept a fenced member that has
+ * returned, even one that never restarted: the witnesses may be running, and would let an old disk of this replica skip that member.
  */
 public final class FenceOwner {
     private static final class Peer {
+        final ExitWatch exitWatch;
         long heardMillis;
         long token;
         boolean calling;
@@ -43,7 +49,8 @@ public final class FenceOwner {
         @Nullable
         WitnessedFence witnessedFence;
 
-        Peer(long heardMillis) {
+        Peer(ReplicaContext context, String address, long heardMillis) {
+            this.exitWatch = new ExitWatch(context, address);
             this.heardMillis = heardMillis;
         }
     }
@@ -54,8 +61,8 @@ public final class FenceOwner {
     private static final int REVOCATION_TIMEOUT_FACTOR = 4;
     /** A voter whose process has ended needs the reports of the others anyway, so a fence costs it nothing. */
     private static final long UNREACHABLE_DELAY_MILLIS = 1000;
-    /** A voter that is only paused or cut off cannot rejoin the owner of a fence while all of its witnesses are down. */
-    private static final long SILENCE_DELAY_MILLIS = 8000;
+    /** A voter that is only paused or cut off cannot rejoin the owner of a fence while all of its witnesses are silent. */
+    private static final long SILENCE_DELAY_MILLIS = 2000;
     /** A revocation takes one round trip. One that is older than this waits for a witness that is down. */
     private static final long BLOCKED_DELAY_MILLIS = 1000;
 
@@ -87,7 +94,7 @@ public final class FenceOwner {
         revocationMillis = context.getNowMillis();
         peersByAddress.clear();
         for (String address : reports.listMissingAddresses()) {
-            Peer skipped = new Peer(context.getNowMillis() - SILENCE_DELAY_MILLIS);
+            Peer skipped = new Peer(context, address, context.getNowMillis() - SILENCE_DELAY_MILLIS);
             skipped.failure = RpcStatus.TIMEOUT;
             peersByAddress.put(address, skipped);
         }
@@ -130,6 +137,7 @@ public final class FenceOwner {
         updateFence();
         boolean blocked = !describeWait().isEmpty();
         revokedFences.removeIf(fence -> lostAddresses.containsAll(fence.getWitnessAddressesList())
+                || fence.getWitnessAddressesList().stream().anyMatch(this::hasExited)
                 || Memberships.isSoleVoter(context.getContent().getCommittedMembership(), context.self())
                 || (blocked && context.host().diskTrust.isGranted(revocationMillis)));
         peersByAddress.forEach(this::sendRequest);
@@ -145,6 +153,18 @@ public final class FenceOwner {
             context.loop().schedule(CALL_TIMEOUT, () -> preparation.complete(true));
         }
         return preparation;
+    }
+
+    /** Returns the fences that a clean stop stores, or the default instance. The replica must have left Raft. */
+    public ControllerSeal createSeal() {
+        ControllerSeal.Builder seal = ControllerSeal.newBuilder();
+        if (started) {
+            seal.addAllWitnessedFences(witness.listConfirmableFences());
+            if (advertisedFence != null) {
+                seal.getOwnFenceBuilder().setFence(advertisedFence).setProcessId(context.host().processId);
+            }
+        }
+        return seal.build();
     }
 
     /** Returns why the replica cannot accept a member that has returned, or an empty string. */
@@ -165,7 +185,8 @@ public final class FenceOwner {
         Set<String> addresses = new TreeSet<>(memberAddresses);
         revokedFences.forEach(fence -> addresses.addAll(fence.getWitnessAddressesList()));
         peersByAddress.keySet().retainAll(addresses);
-        addresses.forEach(address -> peersByAddress.computeIfAbsent(address, _ -> new Peer(context.getNowMillis())));
+        addresses.forEach(address ->
+                peersByAddress.computeIfAbsent(address, _ -> new Peer(context, address, context.getNowMillis())));
         List<String> witnessAddresses =
                 memberAddresses.stream().filter(address -> !isSilent(address)).toList();
         long silentCount = membership.getVotersList().stream()
@@ -187,7 +208,10 @@ public final class FenceOwner {
             revocationMillis = context.getNowMillis();
             advertisedFence = null;
         }
-        if (needed && possible) {
+        // A restart through the witnesses of one fence must learn of every other fence that is still in force.
+        boolean overlapping = revokedFences.stream()
+                .noneMatch(fence -> Collections.disjoint(fence.getWitnessAddressesList(), witnessAddresses));
+        if (needed && possible && overlapping) {
             LOGGER.info("fencing the silent voters: {} witnesses={}", context.describeReplica(), witnessAddresses);
             advertisedFence = WitnessedFence.newBuilder()
                     .setFenceId(context.random().nextLong())
@@ -196,6 +220,11 @@ public final class FenceOwner {
                     .build();
         }
         return previous != null || advertisedFence != null;
+    }
+
+    private boolean hasExited(String address) {
+        Peer peer = peersByAddress.get(address);
+        return peer != null && peer.exitWatch.hasExited();
     }
 
     private boolean isSilent(String address) {
@@ -221,6 +250,7 @@ public final class FenceOwner {
         FenceRequest.Builder request = FenceRequest.newBuilder()
                 .setSender(context.self())
                 .setToken(peer.token)
+                .setProcessId(context.host().processId)
                 .setTerm(context.getContent().getTerm())
                 .setLast(context.getContent().getLastPosition());
         if (fence != null) {
@@ -240,6 +270,7 @@ public final class FenceOwner {
                 response -> {
                     peer.calling = false;
                     peer.token = response.getToken();
+                    peer.exitWatch.recordResponse(response.getProcessId(), hasFence());
                     peer.witnessedFence = response.getWitnessed() ? fence : null;
                     revokedFences.removeAll(discardedFences);
                     recordContact(address);
@@ -253,6 +284,9 @@ public final class FenceOwner {
                     // A process that is starting fails calls in other ways, and is still silent.
                     if (peer.failure != RpcStatus.UNREACHABLE) {
                         peer.failure = RpcException.fromFailure(failure).getStatus();
+                    }
+                    if (peer.failure == RpcStatus.UNREACHABLE) {
+                        peer.exitWatch.recordUnreachable();
                     }
                 });
     }

@@ -43,6 +43,7 @@ public final class RestartRule {
     private final List<Member> initialMembers;
     private final Set<String> lostAddresses;
     private final MemberReports reports;
+    private final FenceWitness fenceWitness;
     private final MemberSurvey survey;
     private final MembershipEvidence evidence;
     private final Consumer<MemberReports> resultListener;
@@ -58,11 +59,13 @@ public final class RestartRule {
     public RestartRule(
             ReplicaContext context,
             MemberReports reports,
+            FenceWitness fenceWitness,
             List<Member> initialMembers,
             Set<String> lostAddresses,
             Consumer<MemberReports> resultListener) {
         this.context = context;
         this.reports = reports;
+        this.fenceWitness = fenceWitness;
         this.startMillis = context.getNowMillis();
         this.initialMembers = initialMembers;
         this.lostAddresses = lostAddresses;
@@ -197,6 +200,7 @@ public final class RestartRule {
         long logId = context.log().getLogId();
         return (addresses.size() == 1 && reports.getMinVoterCount(addresses.getFirst()) >= MIN_VOTER_COUNT_TO_SKIP)
                 || host.seal.provesCurrent(logId)
+                || fenceWitness.isOwnSealConfirmed(reports)
                 || host.newChildren.isFirstReplica(context.groupId(), logId)
                 || addresses.stream().allMatch(this::isFenced)
                 || reports.listUnrevokedFences().stream().anyMatch(this::isReportedByAllWitnesses);

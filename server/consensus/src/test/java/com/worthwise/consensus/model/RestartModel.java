@@ -13,7 +13,8 @@ import java.util.function.IntPredicate;
 
 /**
  * One seeded run of a Raft group under the restart rule. It shares no code with the product. Replicas crash, one at a time has an old disk,
- * and messages are lost, reordered and delayed across restarts. A partition uses seals and fences on node epochs. The controller uses witnessed fences.
+ * and messages are lost, reordered and delayed across restarts. A partition uses seals and fences on node epochs. The controller uses witnessed fences,
+ * and seals that their witnesses confirm.
  *
  * <p>Timeouts are arbitrary, so a replica can fence any peer at any time. Incarnation numbers stand for nonces and generations. Each
  * fsync is immediate. Snapshots, learners, splits, reads and pre-votes are not modelled.
@@ -31,11 +32,17 @@ final class RestartModel {
         LEADER
     }
 
-    private record Disk(int term, ModelLog log, ModelLog committed, int sealedEpoch) {}
+    private record Disk(int term, ModelLog log, ModelLog committed, int sealedEpoch, ControllerSeal seal) {}
+
+    /** A fence, and the last incarnation of its owner. */
+    private record SealedFence(Fence fence, int ownerEpoch) {}
+
+    /** {@code witnessedFences} is indexed by the owner's ID. */
+    private record ControllerSeal(SealedFence ownFence, List<SealedFence> witnessedFences) {}
 
     private record Fence(int fenceId, int witnessMask) {}
 
-    private record Report(Disk disk, Fence witnessedFence) {}
+    private record Report(Disk disk, Fence witnessedFence, SealedFence confirmedFence) {}
 
     private record Message(int senderId, int receiverId, Consumer<Replica> handler) {}
 
@@ -49,13 +56,20 @@ final class RestartModel {
         final int[] issuedTokens = new int[REPLICA_COUNT];
         final int[] receivedTokens = new int[REPLICA_COUNT];
         final Fence[] witnessedFences = new Fence[REPLICA_COUNT];
+        final SealedFence[] confirmableFences = new SealedFence[REPLICA_COUNT];
+        /** The incarnations whose tokens this one has received last. */
+        final Replica[] lastWitnesses = new Replica[REPLICA_COUNT];
+
         final Report[] reports = new Report[REPLICA_COUNT];
         final List<Fence> enforcedFences = new ArrayList<>();
         Fence advertisedFence;
+        SealedFence sealedFence;
+        ControllerSeal storedSeal;
         Role role = Role.RECOVERING;
         int term;
         int sealedEpoch;
         int voteMask;
+        int confirmationMask;
         boolean voted = true;
         ModelLog log;
         ModelLog committed;
@@ -67,10 +81,14 @@ final class RestartModel {
             log = disk.log();
             committed = disk.committed();
             sealedEpoch = disk.sealedEpoch();
+            if (disk.seal() != null) {
+                sealedFence = disk.seal().ownFence();
+                disk.seal().witnessedFences().toArray(confirmableFences);
+            }
         }
 
         Disk getDisk() {
-            return new Disk(term, log, committed, sealedEpoch);
+            return new Disk(term, log, committed, sealedEpoch, storedSeal);
         }
 
         int getEpoch() {
@@ -84,6 +102,12 @@ final class RestartModel {
 
     /** The number of recoveries, by the number of voters that they skipped. */
     final int[] recoveryCounts = new int[REPLICA_COUNT];
+
+    /** The number of recoveries that only a confirmed seal has allowed. */
+    int sealedRecoveryCount;
+
+    /** The number of fences that were revoked because a witness had exited. */
+    int exitRevocationCount;
 
     private final SplittableRandom random;
     private final boolean controller;
@@ -117,7 +141,7 @@ final class RestartModel {
         this.usedCount = membershipChanges ? REPLICA_COUNT : voterCount;
         committed = ModelLog.createFirst((1 << voterCount) - 1);
         for (int id = 0; id < REPLICA_COUNT; id++) {
-            Disk disk = new Disk(0, committed, committed, -1);
+            Disk disk = new Disk(0, committed, committed, -1, null);
             replicas[id] = new Replica(id, disk, epochs.clone());
             replicas[id].role = Role.FOLLOWER;
             backups.add(new ArrayList<>(List.of(disk)));
@@ -145,7 +169,9 @@ final class RestartModel {
     }
 
     private void injectFault(Replica replica) {
-        switch (random.nextInt(8)) {
+        // The faults 6 and 7 would crowd out the rarer schedules of a larger group.
+        int fault = random.nextInt(usedCount == 3 ? 10 : 8);
+        switch (usedCount > 3 && fault >= 6 ? 8 : fault) {
             case 0, 1 -> Arrays.setAll(networkSides, _ -> random.nextInt(2));
             case 2 -> Arrays.fill(networkSides, 0);
             case 3 -> stopReplica(replica);
@@ -153,6 +179,15 @@ final class RestartModel {
                 stopReplica(replica);
                 startReplica(replica);
             }
+            case 6 -> {
+                int sideMask = selectReachablePeers(replica) | (1 << replica.id);
+                List<Replica> stopped = Arrays.stream(replicas)
+                        .filter(other -> hasReplica(sideMask, other.id))
+                        .toList();
+                stopped.forEach(this::stopReplica);
+                stopped.forEach(this::startReplica);
+            }
+            case 7 -> Arrays.setAll(networkSides, id -> id == replica.id ? 1 : 0);
             default ->
                 Arrays.stream(replicas).filter(other -> other.role == Role.DOWN).forEach(this::startReplica);
         }
@@ -161,6 +196,11 @@ final class RestartModel {
     private void stopReplica(Replica replica) {
         if (random.nextBoolean() && (replica.isTrusted() || weakening == Weakening.SEAL_OF_RECOVERING_REPLICA)) {
             replica.sealedEpoch = replica.getEpoch();
+            replica.storedSeal = new ControllerSeal(
+                    replica.advertisedFence == null
+                            ? null
+                            : new SealedFence(replica.advertisedFence, replica.getEpoch()),
+                    Arrays.asList(replica.confirmableFences.clone()));
         }
         replica.role = Role.DOWN;
         backups.get(replica.id).add(replica.getDisk());
@@ -175,7 +215,10 @@ final class RestartModel {
         }
         epochs[id]++;
         replicas[id] = new Replica(id, disk, epochs.clone());
-        replicas[id].reports[id] = new Report(disk, null);
+        replicas[id].reports[id] = new Report(disk, null, null);
+        if (weakening == Weakening.CONTROLLER_SEAL_NOT_DELETED) {
+            replicas[id].storedSeal = disk.seal();
+        }
         Arrays.setAll(replicas[id].issuedTokens, _ -> nextId++);
     }
 
@@ -358,6 +401,7 @@ final class RestartModel {
         for (int id = 0; id < usedCount; id++) {
             if (replica.witnessedFences[id] != null && !leavesMajority(replica.witnessedFences[id], id, log)) {
                 replica.witnessedFences[id] = null;
+                replica.confirmableFences[id] = null;
             }
         }
     }
@@ -375,36 +419,53 @@ final class RestartModel {
             owner.advertisedFence = null;
         } else if (owner.log.isMajority(allowedMask)
                 && (owner.advertisedFence == null || owner.advertisedFence.witnessMask() != witnessMask)) {
-            owner.advertisedFence = new Fence(nextId++, witnessMask);
-            owner.enforcedFences.add(owner.advertisedFence);
+            owner.advertisedFence = null;
+            if (owner.enforcedFences.stream().allMatch(other -> (other.witnessMask() & witnessMask) != 0)) {
+                owner.advertisedFence = new Fence(nextId++, witnessMask);
+                owner.enforcedFences.add(owner.advertisedFence);
+            }
         }
         Fence fence = owner.advertisedFence;
         List<Fence> revokedFences = owner.enforcedFences.stream()
                 .filter(other -> !other.equals(fence))
                 .toList();
-        if (weakening == Weakening.REVOCATION_WITHOUT_WITNESS) {
+        if (weakening == Weakening.REVOCATION_WITHOUT_WITNESS
+                || (weakening == Weakening.REVOCATION_FOR_RUNNING_PEER
+                        && (witnessMask & selectReplicas(id -> replicas[id].isTrusted())) != 0)) {
             owner.enforcedFences.removeAll(revokedFences);
+        }
+        int exitedMask =
+                selectReplicas(id -> owner.lastWitnesses[id] != null && owner.lastWitnesses[id].role == Role.DOWN);
+        if (random.nextBoolean()
+                && owner.enforcedFences.removeIf(
+                        other -> revokedFences.contains(other) && (other.witnessMask() & exitedMask) != 0)) {
+            exitRevocationCount++;
         }
         Disk disk = owner.getDisk();
         int[] tokens = owner.receivedTokens.clone();
         broadcastMessage(owner, witness -> {
+            boolean fresh = tokens[witness.id] == witness.issuedTokens[owner.id];
             if (fence == null || !fence.equals(witness.witnessedFences[owner.id])) {
                 boolean accepted = fence != null
                         && witness.isTrusted()
                         && hasReplica(fence.witnessMask(), witness.id)
                         && leavesMajority(fence, owner.id, witness.log)
-                        && (tokens[witness.id] == witness.issuedTokens[owner.id]
-                                || weakening == Weakening.WITNESS_WITHOUT_TOKEN)
+                        && (fresh || weakening == Weakening.WITNESS_WITHOUT_TOKEN)
                         && ((witness.term >= disk.term()
                                         && witness.log.getPosition()
                                                 >= disk.log().getPosition())
                                 || weakening == Weakening.WITNESS_WITHOUT_LOG);
                 witness.witnessedFences[owner.id] = accepted ? fence : null;
                 witness.issuedTokens[owner.id] = nextId++;
+                witness.confirmableFences[owner.id] = null;
+            }
+            if (fresh && witness.witnessedFences[owner.id] != null) {
+                witness.confirmableFences[owner.id] = new SealedFence(fence, owner.getEpoch());
             }
             int token = witness.issuedTokens[owner.id];
             sendResponse(witness, owner, _ -> {
                 owner.receivedTokens[witness.id] = token;
+                owner.lastWitnesses[witness.id] = witness;
                 owner.enforcedFences.removeIf(
                         other -> revokedFences.contains(other) && hasReplica(other.witnessMask(), witness.id));
             });
@@ -418,8 +479,15 @@ final class RestartModel {
         responder.reportedEpochs[starting.id] = Math.max(responder.reportedEpochs[starting.id], starting.getEpoch());
         discardResponses(responder, starting.id, starting.getEpoch());
         responder.issuedTokens[starting.id] = nextId++;
-        Report report = new Report(responder.getDisk(), responder.witnessedFences[starting.id]);
-        sendResponse(responder, starting, _ -> starting.reports[responder.id] = report);
+        Report report = new Report(
+                responder.getDisk(), responder.witnessedFences[starting.id], responder.confirmableFences[starting.id]);
+        responder.confirmableFences[starting.id] = null;
+        sendResponse(responder, starting, _ -> {
+            starting.reports[responder.id] = report;
+            if (starting.sealedFence != null && starting.sealedFence.equals(report.confirmedFence())) {
+                starting.confirmationMask |= 1 << responder.id;
+            }
+        });
     }
 
     private boolean tryRecovery(Replica replica) {
@@ -459,6 +527,7 @@ final class RestartModel {
             replica.enforcedFences.addAll(fences);
             replica.advertisedFence = fences.size() == 1 ? fences.getFirst() : null;
         }
+        Arrays.fill(replica.confirmableFences, null);
         replica.term =
                 reports.stream().mapToInt(report -> report.disk().term()).max().orElseThrow();
         replica.log = reports.stream()
@@ -483,9 +552,19 @@ final class RestartModel {
             return true;
         }
         if (controller) {
-            return fences.stream()
+            if (fences.stream()
                     .anyMatch(fence ->
-                            (fence.witnessMask() & ~reportMask) == 0 || weakening == Weakening.ONE_WITNESS_SUFFICES);
+                            (fence.witnessMask() & ~reportMask) == 0 || weakening == Weakening.ONE_WITNESS_SUFFICES)) {
+                return true;
+            }
+            boolean sealConfirmed = replica.sealedFence != null
+                    && (replica.sealedFence.fence().witnessMask()
+                                    & ~(weakening == Weakening.SEAL_WITHOUT_CONFIRMATION
+                                            ? reportMask
+                                            : replica.confirmationMask))
+                            == 0;
+            sealedRecoveryCount += sealConfirmed ? 1 : 0;
+            return sealConfirmed;
         }
         int fencedMask = selectReplicas(id -> hasReportedFence(replica, id));
         return replica.sealedEpoch == replica.getEpoch() - 1

@@ -2,7 +2,9 @@ package com.worthwise.consensus.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +36,17 @@ final class RestartModelTest {
                 .sum();
 
         assertThat(minoritySkipCount).isGreaterThan(SEED_COUNT / 100);
+    }
+
+    @Test
+    void controllerRunsUseSealsAndExits() {
+        List<RestartModel> models = LongStream.rangeClosed(1, 500)
+                .mapToObj(seed -> new RestartModel(seed, true, 3, false, Weakening.NONE))
+                .toList();
+
+        assertThat(models).allMatch(model -> model.findViolation().isEmpty());
+        assertThat(models).anyMatch(model -> model.sealedRecoveryCount > 0);
+        assertThat(models).anyMatch(model -> model.exitRevocationCount > 0);
     }
 
     @ParameterizedTest

@@ -12,11 +12,15 @@ enum Weakening {
     FENCE_NOT_ENFORCED(false, 3),
     FENCE_OF_ONE_SKIPS_ALL(false, 3),
     WITNESSED_FENCE_NOT_ENFORCED(true, 3),
-    WITNESSED_FENCE_NOT_INHERITED(true, 3),
-    REVOCATION_WITHOUT_WITNESS(true, 3, 46_225),
+    WITNESSED_FENCE_NOT_INHERITED(true, 3, 4318),
+    REVOCATION_WITHOUT_WITNESS(true, 3, 14_437),
     ONE_WITNESS_SUFFICES(true, 5),
     WITNESS_WITHOUT_LOG(true, 3),
     WITNESS_WITHOUT_TOKEN(true, 3),
+    /** The owner revokes its fence without a witness if the returning voter has satisfied the restart rule. */
+    REVOCATION_FOR_RUNNING_PEER(true, 3, 14_437),
+    SEAL_WITHOUT_CONFIRMATION(true, 3),
+    CONTROLLER_SEAL_NOT_DELETED(true, 3, 12_114),
 
     FENCE_UNCOMMITTED(false, 3),
     SKIP_ONE_OF_FOUR(true, 4);

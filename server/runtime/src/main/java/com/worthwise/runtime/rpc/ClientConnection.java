@@ -5,10 +5,12 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,6 +49,10 @@ final class ClientConnection {
     private long announcedTimelineId;
     private long reconnectAtNanos = System.nanoTime();
     private String lastFailure = "";
+    /** Whether the last authenticated channel has had no I/O error. This side closes such a channel only if the peer is stopping. */
+    private boolean channelIntact;
+
+    private volatile boolean peerExited;
 
     ClientConnection(NettyTransport transport, String address, EventLoop loop) {
         this.transport = transport;
@@ -75,6 +81,11 @@ final class ClientConnection {
             loop.execute(task);
         }
         return call.result;
+    }
+
+    /** See {@link Transport#hasExited}. Thread-safe. */
+    boolean hasPeerExited() {
+        return peerExited;
     }
 
     /** Runs {@code tasks}, each of which starts a call, and combines the frames that they write. */
@@ -140,7 +151,10 @@ final class ClientConnection {
     }
 
     private void writeFrame(Channel channel, ByteBuf frame, int chargedBytes) {
-        channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-chargedBytes));
+        channel.writeAndFlush(frame).addListener(result -> {
+            queuedBytes.addAndGet(-chargedBytes);
+            channelIntact &= result.isSuccess();
+        });
     }
 
     private void expireCall(Call<?> call, Duration timeout) {
@@ -160,6 +174,9 @@ final class ClientConnection {
     private void openConnection() {
         connecting = true;
         transport.connect(loop, address, new ResponseHandler()).addListener(result -> {
+            peerExited = channelIntact
+                    && result.cause() instanceof ConnectException
+                    && !(result.cause() instanceof ConnectTimeoutException);
             if (!result.isSuccess()) {
                 handleDisconnect(String.valueOf(result.cause().getMessage()));
             }
@@ -282,6 +299,7 @@ final class ClientConnection {
             }
             context.writeAndFlush(handshake.answerChallenge(frame).encodeFrame());
             authenticated = true;
+            channelIntact = true;
             announcedTimelineId = TimelineFilter.NO_TIMELINE_ID;
             connecting = false;
             authenticatedChannel = context.channel();
@@ -298,6 +316,7 @@ final class ClientConnection {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             closeReason = describeFailure(cause);
+            channelIntact &= !authenticated;
             if (!(cause instanceof IOException)) {
                 transport.reportHandshakeFailure(address, closeReason);
             }

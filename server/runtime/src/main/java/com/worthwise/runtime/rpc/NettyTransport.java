@@ -98,6 +98,11 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public boolean hasExited(String address, RpcMethod<?, ?> method) {
+        return getConnection(address, method).hasPeerExited();
+    }
+
+    @Override
     public void setTimelineId(long timelineId) {
         timelineFilter.setTimelineId(timelineId);
     }

@@ -5,7 +5,8 @@ import com.google.protobuf.Parser;
 
 /**
  * One remote procedure. {@code id} is its stable number on the wire: 1-99 priority, 100-199 consensus, 200-299 log,
- * 300-399 controller, 400-499 stores, 500-599 vector store, 600-699 the steps of a search, 900-999 file copies.
+ * 300-399 controller, 400-499 stores, 500-599 vector store, 600-699 the steps of a search, 900-999 file copies,
+ * 1000 an idle connection that shows the exit of a peer.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
  * their handlers must respond at once. Search methods share another such thread. Only the methods 340-344 can be

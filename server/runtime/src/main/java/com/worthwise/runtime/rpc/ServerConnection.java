@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
@@ -111,6 +112,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOGGER.debug("closing the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+        if (state == State.AUTHENTICATED && context.channel().isOpen()) {
+            // This resets the connection, because the client takes an orderly close as evidence that this process has
+            // exited.
+            context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+        }
         state = State.CLOSING;
         context.close();
     }

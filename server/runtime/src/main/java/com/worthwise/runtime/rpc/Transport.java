@@ -32,6 +32,13 @@ public interface Transport {
      */
     void addDisconnectListener(Consumer<String> listener);
 
+    /**
+     * Returns true if the process that last accepted the connection for the block of {@code method} has exited: it closed that
+     * connection in order, and the latest attempt to reconnect was refused. A firewall can reset and refuse connections, but closes
+     * none in order. A process that exits with unread data resets the connection too, so use a block without other traffic.
+     */
+    boolean hasExited(String address, RpcMethod<?, ?> method);
+
     /** Sets the timeline that later requests carry, and that the {@link TimelineFilter} requires of callers. */
     void setTimelineId(long timelineId);
 

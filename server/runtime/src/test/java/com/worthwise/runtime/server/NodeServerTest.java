@@ -25,6 +25,7 @@ import java.io.InputStreamReader;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -106,6 +107,45 @@ class NodeServerTest {
         transport.setTimelineId(2);
         assertThat(client.call(address, ECHO, MESSAGE, TIMEOUT).join()).isEqualTo(MESSAGE);
         assertThat(echoCount).hasValue(2);
+    }
+
+    /** The forwarder stands for the peer's kernel, or with {@code reset} for a firewall that rejects packets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAnExitOnlyAfterAnOrderlyCloseAndARefusal(boolean reset) throws Exception {
+        NettyTransport client = createTransport("one");
+        CompletableFuture<String> disconnection = new CompletableFuture<>();
+        client.addDisconnectListener(disconnection::complete);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        String forwarderAddress;
+        try (ServerSocket forwarder = new ServerSocket(0, 1, loopback);
+                Socket serverSide = new Socket(loopback, server.getPort())) {
+            forwarderAddress = "127.0.0.1:" + forwarder.getLocalPort();
+            CompletableFuture<BytesValue> call = client.call(forwarderAddress, ECHO, MESSAGE, TIMEOUT);
+            try (Socket clientSide = forwarder.accept()) {
+                byte[] buffer = new byte[4096];
+                while (!call.isDone()) {
+                    for (List<Socket> pair :
+                            List.of(List.of(clientSide, serverSide), List.of(serverSide, clientSide))) {
+                        if (pair.getFirst().getInputStream().available() > 0) {
+                            int byteCount = pair.getFirst().getInputStream().read(buffer);
+                            pair.getLast().getOutputStream().write(buffer, 0, byteCount);
+                        }
+                    }
+                    Thread.sleep(1);
+                }
+                assertThat(call.join()).isEqualTo(MESSAGE);
+                clientSide.setSoLinger(reset, 0);
+            }
+        }
+        assertThat(disconnection).succeedsWithin(TIMEOUT);
+        assertThat(client.hasExited(forwarderAddress, ECHO)).isFalse();
+
+        Thread.sleep(100);
+        assertThat(getFailure(client.call(forwarderAddress, ECHO, MESSAGE, TIMEOUT)))
+                .hasMessageContaining("refused");
+
+        assertThat(client.hasExited(forwarderAddress, ECHO)).isEqualTo(!reset);
     }
 
     @Test

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts under checked traffic while one of three zones is down. Times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,11 +49,11 @@ class ZoneLossSimulationTest {
     @MethodSource("listSeeds")
     void resumesAfterEachRestartBesideARandomlyLostZone(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        boolean repairsDelayed = random.nextBoolean();
         startCluster(
-                seed, ZONE_COUNT * (1 + Math.floorMod(seed, 3)), Map.of("repair.delay", repairsDelayed ? "1h" : "20s"));
-        // A repair during the first outage can put a majority in one zone, whose loss no restart rule survives.
-        for (int outage = 0; outage < (repairsDelayed ? 2 : 1); outage++) {
+                seed,
+                ZONE_COUNT * (1 + Math.floorMod(seed, 3)),
+                Map.of("repair.delay", random.nextBoolean() ? "1h" : "20s"));
+        for (int outage = 0; outage < 2; outage++) {
             selectZone("zone-" + random.nextInt(ZONE_COUNT));
             switch (random.nextInt(4)) {
                 case 0 -> lostNames.forEach(cluster::killNode);
@@ -211,7 +210,6 @@ class ZoneLossSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only the lost witness can discard the controller's fence of the returned node")
     void returnedNodeReplacesOneThatWasLostDuringItsPause() {
         SimulatedCluster threeNodes = new SimulatedCluster(1, "all=3", Map.of("log.initial_partition_count", "3"));
         List<String> names = threeNodes.listNodes("log");
@@ -223,7 +221,7 @@ class ZoneLossSimulationTest {
         threeNodes.resumeNode(names.get(0));
         threeNodes.waitFor(Duration.ofSeconds(30));
 
-        assertThat(putDocuments(threeNodes)).contains(200);
+        assertThat(putDocuments(threeNodes)).contains(200).doesNotContain(503, 504);
     }
 
     /** Returns the statuses of nine puts, which go to the gateways in turn. */
@@ -236,7 +234,6 @@ class ZoneLossSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("A witness keeps a fence only in memory, so each voter has lost the fence of the other")
     void twoVotersRestartTogetherBesideALostZone() {
         startCluster(1, 3, Map.of());
         lostNames.forEach(cluster::killNode);
@@ -248,7 +245,6 @@ class ZoneLossSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Without a fence, the restarted voter cannot exclude a forgotten quorum with the lost zone")
     void voterRestartsBeforeTheLostZoneIsFenced() {
         startCluster(1, 3, Map.of());
         lostNames.forEach(cluster::pauseNode);
@@ -256,6 +252,19 @@ class ZoneLossSimulationTest {
         cluster.killNode(remainingNames.getLast());
         cluster.startNode(remainingNames.getLast());
 
+        waitUntilServed(remainingNames);
+    }
+
+    /** The same views would result from a commit of the paused and the killed node, and a restored copy of the latter's disk. */
+    @Test
+    void voterThatRestartsAtTheLossOfAZoneWaitsForOneCommand() {
+        startCluster(1, 3, Map.of());
+        lostNames.forEach(cluster::pauseNode);
+        cluster.killNode(remainingNames.getLast());
+        cluster.startNode(remainingNames.getLast());
+        assertStalled();
+
+        assertThat(trustDisks().getWaitingReplicasList()).isEmpty();
         waitUntilServed(remainingNames);
     }
 
