@@ -14,6 +14,10 @@ public final class VectorSettings {
             "Most embedder calls that a node has in flight. It makes fewer while the embedder is slow.");
     public static final Setting<Duration> OWNER_TIMEOUT = Setting.ofDuration(
             "vector.owner_timeout", "3s", "How long a replica waits for a silent owner before it embeds for itself.");
+    public static final Setting<Duration> COALESCING_INTERVAL = Setting.ofDuration(
+            "vector.coalescing_interval",
+            "2500ms",
+            "A chunk that keeps changing is embedded once in this time, and after a pause of 0.6 times as long. 0s embeds every save.");
     public static final Setting<Integer> MAX_RESIDENT_CHUNKS = Setting.ofInteger(
             "vector.max_resident_chunks",
             131_072,
@@ -52,6 +56,7 @@ public final class VectorSettings {
     public static final List<Setting<?>> ALL = List.of(
             MAX_CONCURRENT_EMBEDDER_CALLS,
             OWNER_TIMEOUT,
+            COALESCING_INTERVAL,
             MAX_RESIDENT_CHUNKS,
             WRITE_BUFFER_SIZE,
             INDEX_CACHE_SIZE,

@@ -120,9 +120,16 @@ final class VectorStore implements Store, VectorSink {
         return pullServer;
     }
 
-    /** Thread-safe, and it never blocks. */
-    PendingAge getPendingAgeBound(ByteString workspaceKey) {
-        return pendingSet.getWorkspaceAgeBound(workspaceKey);
+    /**
+     * Returns true if no chunk of the workspace is pending through {@code version}, and otherwise expedites those that are.
+     * Thread-safe, and it never blocks.
+     */
+    boolean requestVectors(ByteString workspaceKey, long version) {
+        boolean complete = pendingSet.getWorkspaceAgeBound(workspaceKey).version() > version;
+        if (!complete) {
+            supplier.expediteChunks(workspaceKey, version);
+        }
+        return complete;
     }
 
     /** Thread-safe, and it never blocks. */
@@ -292,6 +299,9 @@ final class VectorStore implements Store, VectorSink {
         }
         Map<ChunkHash, byte[]> restoredVectors = backup.findLoadedVectors(documentKey, chunks.addedHashes());
         if (!chunks.removedHashes().isEmpty() || !chunks.addedHashes().isEmpty()) {
+            if (replica.hasCaughtUp()) {
+                supplier.recordChange(documentKey, chunks, change.change().getLogTimeMillis());
+            }
             pendingSet.applyChange(change, chunks.omitAddedHashes(restoredVectors.keySet()), age, mutations);
         }
         indexes.applyDocument(change.key(), row, chunks.addedHashes(), age);

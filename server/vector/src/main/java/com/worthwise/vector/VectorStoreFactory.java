@@ -104,6 +104,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 codec,
                 ModelIdentity.describeModel(modelName, codec),
                 settings.get(VectorSettings.OWNER_TIMEOUT),
+                settings.get(VectorSettings.COALESCING_INTERVAL),
                 metrics);
         MemoryPlan plan = environment.getMemoryPlan();
         // The settings of the environment have the planned heap bytes in place of the default 0.
@@ -315,7 +316,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
         @Override
         public boolean reflectsVersion(VectorStore store, long minVersion) {
-            return store.getPendingAgeBound(request.getWorkspaceKey()).version() > minVersion;
+            return store.requestVectors(request.getWorkspaceKey(), minVersion);
         }
 
         @Override

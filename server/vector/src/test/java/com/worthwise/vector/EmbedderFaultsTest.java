@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbedderFaultsTest {
-    private final VectorCluster cluster = new VectorCluster(2, Settings.DEFAULTS);
+    private VectorCluster cluster = new VectorCluster(2, Settings.DEFAULTS);
 
     @ParameterizedTest
     @EnumSource(EmbeddingException.Kind.class)
@@ -53,6 +53,7 @@ class EmbedderFaultsTest {
 
     @Test
     void refusedChunkDelaysNoEditOfAnotherWorkspace() {
+        cluster = new VectorCluster(2, Settings.DEFAULTS.with(VectorSettings.COALESCING_INTERVAL, "0s"));
         rejectInputsStartingWith("rejected");
         cluster.importDocuments("w", 20, 3);
         cluster.log.putDocument("w", "page", "good neighbor", "rejected input");

@@ -18,4 +18,5 @@ public record EmbeddingContext(
         VectorCodec codec,
         ModelIdentity model,
         Duration ownerTimeout,
+        Duration coalescingInterval,
         VectorMetrics metrics) {}

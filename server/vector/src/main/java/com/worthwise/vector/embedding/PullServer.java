@@ -261,8 +261,14 @@ public final class PullServer {
         return createMiss(PulledVector.Status.PENDING);
     }
 
+    /** It also ends the coalescing of the chunk, because the caller no longer holds it. */
     private @Nullable PendingChunk findResidentChunk(RequestedChunk requested) {
-        return pendingSet.findResidentChunk(requested.getDocumentKey(), ChunkHash.fromBytes(requested.getChunkHash()));
+        PendingChunk chunk =
+                pendingSet.findResidentChunk(requested.getDocumentKey(), ChunkHash.fromBytes(requested.getChunkHash()));
+        if (chunk != null) {
+            supplier.expediteChunk(chunk);
+        }
+        return chunk;
     }
 
     private Map<ChunkHash, PendingChunk> readPendingChunks(ByteString documentKey) {

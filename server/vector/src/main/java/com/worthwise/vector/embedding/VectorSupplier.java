@@ -1,5 +1,8 @@
 package com.worthwise.vector.embedding;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.vector.rows.ChunkChanges;
+
 import com.worthwise.runtime.timing.LingerPolicy;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.ChunkText;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives each resident chunk of one replica until it has a vector, or is rejected or cancelled. At any time a chunk is with exactly
- * one of the puller, the text fetcher and the scheduler, except that a chunk whose call hangs is also pulled. It runs on the replica's
+ * one of the coalescer, the puller, the text fetcher and the scheduler, except that a chunk whose call hangs is also pulled. It runs on the replica's
  * loop.
  */
 public final class VectorSupplier {
@@ -38,6 +41,7 @@ public final class VectorSupplier {
     private final RetryQueue retryQueue;
     private final VectorPuller puller;
     private final TextFetcher textFetcher;
+    private final TypingCoalescer coalescer;
     private final LingerPolicy storeTask;
     private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
@@ -61,6 +65,11 @@ public final class VectorSupplier {
                 replica, pendingSet, context.node().environment().getClock(), peers::isEmbedding, context.metrics());
         puller = new VectorPuller(context, replica, peers, pendingSet, retryQueue, sink, this::routeChunks);
         textFetcher = new TextFetcher(context, replica, sink, this::routeChunks);
+        coalescer = new TypingCoalescer(
+                replica.getLoop(),
+                context.node().environment().getClock(),
+                context.coalescingInterval(),
+                this::routeChunks);
         storeTask = new LingerPolicy(
                 replica.getLoop(), context.node().environment().getClock(), STORE_LINGER, this::storeReturnedTasks);
         outageListener = () -> replica.getLoop().execute(peers::updatePeers);
@@ -83,6 +92,20 @@ public final class VectorSupplier {
     /** Returns true if this replica calls the embedder: as the owner, or in place of a silent one. */
     public boolean isEmbedding() {
         return peers.isEmbedding();
+    }
+
+    /** Call it before the added {@code chunks} of a change with {@code logTimeMillis} become pending. */
+    public void recordChange(ByteString documentKey, ChunkChanges chunks, long logTimeMillis) {
+        coalescer.recordChange(documentKey, chunks, logTimeMillis);
+    }
+
+    /** Ends the coalescing of the chunks for which a search with {@code minVersion} waits. Thread-safe. */
+    public void expediteChunks(ByteString workspaceKey, long minVersion) {
+        coalescer.releaseThroughVersion(workspaceKey, minVersion);
+    }
+
+    void expediteChunk(PendingChunk chunk) {
+        coalescer.releaseChunk(chunk);
     }
 
     /** Reads the replica's shard, owner and state again. */
@@ -238,7 +261,7 @@ public final class VectorSupplier {
     private final class PendingListener implements PendingSet.Listener {
         @Override
         public void addChunks(List<PendingChunk> chunks) {
-            routeChunks(chunks);
+            routeChunks(coalescer.holdChunks(chunks));
         }
 
         @Override
@@ -248,6 +271,7 @@ public final class VectorSupplier {
 
         @Override
         public void cancelChunk(PendingChunk chunk) {
+            coalescer.removeChunk(chunk);
             puller.removeChunk(chunk);
             textFetcher.removeChunk(chunk);
             EmbeddingTask task = submittedTasks.remove(chunk);

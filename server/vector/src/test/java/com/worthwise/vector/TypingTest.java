@@ -1,0 +1,90 @@
+package com.worthwise.vector;
+
+import static com.worthwise.vector.VectorCluster.hashText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.settings.Settings;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repeated saves of one paragraph. */
+class TypingTest {
+    private VectorCluster cluster = new VectorCluster(1, Settings.DEFAULTS);
+
+    @ParameterizedTest
+    @CsvSource({"2500ms,11", "0s,30"})
+    void embedsEveryThirdSaveAndTheLastOne(String interval, int expectedCount) {
+        cluster = new VectorCluster(1, Settings.DEFAULTS.with(VectorSettings.COALESCING_INTERVAL, interval));
+        for (int save = 0; save < 30; save++) {
+            saveDraft("draft " + save, 1000);
+        }
+        cluster.runFor(1000);
+
+        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("draft 29"));
+        assertThat(cluster.embedder.embeddedTexts).hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000, 1500, 2400, 2500, 3000})
+    void bothReplicasHaveARevisionAtLeastEveryFiveSeconds(int pauseMillis) {
+        RandomGenerator random = new SplittableRandom(pauseMillis);
+        int[] missingMillis = new int[3];
+        for (int save = 0; save < 40; save++) {
+            saveDraft("draft " + save, 0);
+            for (int step = pauseMillis / 50 + random.nextInt(-1, 2); step > 0; step--) {
+                cluster.runFor(50);
+                for (int replicaId = 1; replicaId <= 2; replicaId++) {
+                    boolean found = cluster.listHashes(replicaId, "w").contains(hashText("draft " + save));
+                    missingMillis[replicaId] = found ? 0 : missingMillis[replicaId] + 50;
+                    assertThat(missingMillis[replicaId]).isLessThan(4500);
+                }
+            }
+        }
+    }
+
+    @Test
+    void editOfAnotherParagraphIsNotHeld() {
+        cluster.log.putDocument("w", "page", "first", "second");
+        cluster.runFor(3000);
+        cluster.log.putDocument("w", "page", "first edited", "second");
+        cluster.runFor(300);
+        cluster.log.putDocument("w", "page", "first edited", "second edited");
+        cluster.runFor(300);
+
+        assertThat(cluster.listHashes(2, "w")).contains(hashText("second edited"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void heldChunkLimitsFreshnessUntilASearchWaitsForIt(long replicaId) {
+        saveDraft("draft", 300);
+        saveDraft("revision", 300);
+        assertThat(cluster.readFreshness(replicaId, "w").getVersion()).isEqualTo(1);
+
+        VectorStore store = (VectorStore) cluster.getReplica(replicaId).store;
+        assertThat(store.requestVectors(Keys.createWorkspaceKey("w"), 2)).isFalse();
+        cluster.runFor(300);
+
+        assertThat(cluster.listHashes(replicaId, "w")).containsExactly(hashText("revision"));
+    }
+
+    @Test
+    void heldChunkIsEmbeddedAfterItsOwnerIsKilled() {
+        saveDraft("draft", 300);
+        saveDraft("revision", 300);
+        cluster.getReplica(1).node.kill();
+
+        cluster.assertConverged();
+        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("revision"));
+    }
+
+    private void saveDraft(String text, long pauseMillis) {
+        cluster.log.putDocument("w", "page", text);
+        cluster.runFor(pauseMillis);
+    }
+}
