@@ -1,5 +1,11 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.provider.MethodSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,9 +52,6 @@ final class WorthwiseClientTest {
     private static final Reply STALL = new Reply(1, "", "", 0);
     private static final Reply ACK = createReply("{\"version\": 7, \"chunk_count\": 1, \"unknown\": true}");
     private static final WriteOperation PUT = createPut("d");
-    /** The operation after this one starts a new request. */
-    private static final WriteOperation FULL_REQUEST_PUT =
-            WriteOperation.put("w", "d", DocumentWrite.ofText("x".repeat(4 << 20)));
 
     private static final String PROBLEM_TYPE = "application/problem+json";
 
@@ -73,17 +76,56 @@ final class WorthwiseClientTest {
         server.stop(0);
     }
 
-    @Test
-    void encodesIdsAndConditions() {
-        replies.addAll(List.of(ACK, ACK));
-        client.writeDocument(createPut("a/b c+é?").withIfVersion(3));
-        client.writeDocument(WriteOperation.delete("w", "d").withSourceVersion(0));
+    @ParameterizedTest
+    @MethodSource("listRetryCases")
+    void passesRetryCase(JsonNode retryCase) {
+        retryCase.get("replies").forEach(reply -> replies.add(expandReply(reply)));
+
+        assertThat(retryCase.get("calls").valueStream().flatMap(call -> RetryCases.runCall(client, call)))
+                .containsExactlyElementsOf(RetryCases.listTexts(retryCase.get("expected_results")));
         assertThat(requests)
-                .extracting(request -> request.target + " " + request.ifMatch + " " + request.body)
+                .map(request -> RetryCases.formatRequest(request.target, request.ifMatch, request.body))
+                .containsExactlyElementsOf(RetryCases.listTexts(retryCase.get("expected_requests")));
+    }
+
+    static Stream<Named<JsonNode>> listRetryCases() {
+        return RetryCases.SUITE.get("cases").valueStream().map(node -> Named.of(node.get("name").asText(), node));
+    }
+
+    private static Reply expandReply(JsonNode reference) {
+        JsonNode table = RetryCases.SUITE.get("replies");
+        if (reference.isArray()) {
+            return createReply(reference
+                    .valueStream()
+                    .map(name -> table.get(name.asText()).get("body").toString())
+                    .collect(Collectors.joining(",", "{\"results\": [", "]}")));
+        }
+        if (reference.asText().equals("disconnect")) {
+            return DISCONNECT;
+        }
+        JsonNode reply = table.get(reference.asText());
+        int status = reply.get("status").asInt();
+        String contentType = reply.path("content_type").asText(status == 200 ? "application/json" : PROBLEM_TYPE);
+        return new Reply(status, contentType, reply.get("body").toString(), 0);
+    }
+
+    @Test
+    void sendsOnlyTheFieldsOfAWriteAndRefusesAMalformedId() {
+        replies.addAll(List.of(ACK, createBatchAck(1)));
+        client.writeDocument(PUT.withIfVersion(3));
+        client.writeBatch(List.of(PUT));
+        assertThat(requests)
+                .extracting(Request::body)
                 .containsExactly(
-                        "PUT /v1/workspaces/w/documents/a%2Fb%20c%2B%C3%A9%3F \"3\" {\"text\":\"x\"}",
-                        "DELETE /v1/workspaces/w/documents/d?source_version=0&if_deleted_version=0 null ");
+                        "{\"text\":\"x\"}",
+                        "{\"operations\":[{\"op\":\"put\",\"workspace_id\":\"w\",\"document_id\":\"d\",\"text\":\"x\"}]}");
         assertThatThrownBy(() -> client.deleteDocument("w", "\uD800")).hasMessageContaining("well-formed Unicode");
+    }
+
+    @Test
+    void emptyProblemDocumentIsNoRefusal() {
+        replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, "", 0), ACK));
+        assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("504 outcome_unknown");
     }
 
     @Test
@@ -125,73 +167,6 @@ final class WorthwiseClientTest {
     }
 
     @Test
-    void doesNotResendUnconditionalWriteAfterUnknownOutcome() {
-        for (Reply reply : List.of(DISCONNECT, createProblem(504, 0), new Reply(503, "text/html", "from a proxy", 0))) {
-            requests.clear();
-            replies.add(reply);
-            assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("(504 ");
-            assertThat(requests).hasSize(1);
-        }
-    }
-
-    @Test
-    void resendsWriteWithSourceVersion() {
-        replies.addAll(List.of(DISCONNECT, createProblem(504, 0), ACK));
-        assertThat(client.writeDocument(PUT.withSourceVersion(5)).version()).isEqualTo(7);
-    }
-
-    @Test
-    void reportsUnknownOutcomeWhenResendFailsItsCondition() {
-        replies.addAll(List.of(DISCONNECT, createProblem(412, 0)));
-        assertThatThrownBy(() -> client.writeDocument(PUT.withIfVersion(5)))
-                .hasMessageContainingAll("resend got 412", "504 outcome_unknown");
-    }
-
-    @Test
-    void followsAReopeningOnlyBeforeAnUnknownOutcome() {
-        replies.addAll(List.of(
-                new Reply(412, "application/problem+json", formatReopening(4), 0),
-                DISCONNECT,
-                new Reply(412, "application/problem+json", formatReopening(9), 0)));
-        assertThatThrownBy(() -> client.writeDocument(PUT.withSourceVersion(5)))
-                .hasMessageContainingAll("workspace_reopened", "504 outcome_unknown");
-        assertThat(requests)
-                .extracting(request -> request.target.replaceAll(".*if_deleted_version=", ""))
-                .containsExactly("0", "4", "4");
-    }
-
-    @Test
-    void batchFollowsAReopeningOnlyBeforeAnUnknownOutcome() {
-        replies.addAll(List.of(
-                createReply("{\"results\": [" + formatReopening(4) + "]}"),
-                DISCONNECT,
-                createReply("{\"results\": [" + formatReopening(9) + "]}")));
-        assertThat(client.writeBatch(List.of(PUT.withSourceVersion(5))))
-                .extracting(BatchResult::status)
-                .containsExactly(504);
-        assertThat(requests)
-                .extracting(request -> request.body.replaceAll(".*if_deleted_version\":(\\d+).*", "$1"))
-                .containsExactly("0", "4", "4");
-    }
-
-    @Test
-    void batchFollowsAReopeningWithEveryRefusedOperationOfItsWorkspace() {
-        replies.add(createReply("{\"results\": ["
-                + String.join(",", formatProblem(429), formatReopening(4), formatProblem(504), formatProblem(429))
-                + "]}"));
-        replies.add(createBatchAck(4));
-
-        client.writeBatch(List.of(
-                createPut("a"),
-                WriteOperation.delete("w", "a"),
-                createPut("b").withSourceVersion(1),
-                WriteOperation.delete("other", "a").withSourceVersion(1)));
-
-        assertThat(requests.get(1).body.replaceAll(".*?if_deleted_version\":(\\d+,)|.+", "$1"))
-                .isEqualTo("4,4,0,0,");
-    }
-
-    @Test
     void skipsGatewayThatRefusesConnections() throws IOException {
         replies.add(ACK);
         // A bound socket that does not listen refuses connections.
@@ -207,27 +182,6 @@ final class WorthwiseClientTest {
     }
 
     @Test
-    void resendsRefusedOperationUnlessLaterOneOnItsDocumentFinished() {
-        replies.add(createReply("{\"results\": [" + formatProblem(429) + "," + formatProblem(429)
-                + ", {\"status\": 200, \"version\": 1}]}"));
-        replies.add(createBatchAck(1));
-        List<BatchResult> results =
-                client.writeBatch(List.of(createPut("a"), createPut("b"), WriteOperation.delete("w", "a")));
-        assertThat(results).extracting(BatchResult::status).containsExactly(429, 200, 200);
-        assertThat(requests.get(1).body)
-                .isEqualTo(
-                        "{\"operations\":[{\"op\":\"put\",\"workspace_id\":\"w\",\"document_id\":\"b\",\"text\":\"x\"}]}");
-    }
-
-    @Test
-    void resendsOnlyIdempotentOperationsOfLostBatch() {
-        replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
-        assertThat(client.writeBatch(List.of(createPut("a"), createPut("b").withSourceVersion(1))))
-                .extracting(BatchResult::status)
-                .containsExactly(504, 200);
-    }
-
-    @Test
     void dividesBatchByCountAndSize() {
         replies.addAll(List.of(createBatchAck(1000), createBatchAck(2), createBatchAck(1)));
         List<WriteOperation> operations = new ArrayList<>(Collections.nCopies(1001, PUT));
@@ -235,82 +189,6 @@ final class WorthwiseClientTest {
                 2, WriteOperation.put("w", "large", DocumentWrite.ofText("x".repeat(3 << 20)))));
         assertThat(client.writeBatch(operations)).hasSize(1003).allMatch(BatchResult::isAcknowledged);
         assertThat(requests).hasSize(3);
-    }
-
-    @Test
-    void dividesBatchThatAProxyRefusesAndRemembersItsLimit() {
-        Reply tooLarge = new Reply(413, "text/html", "from a proxy", 0);
-        replies.addAll(List.of(
-                tooLarge,
-                createBatchAck(2),
-                tooLarge,
-                tooLarge,
-                createBatchAck(1),
-                createBatchAck(1),
-                createBatchAck(1)));
-        WriteOperation put = WriteOperation.put("w", "d", DocumentWrite.ofText("x".repeat(500_000)));
-
-        assertThat(client.writeBatch(Collections.nCopies(4, put)))
-                .extracting(BatchResult::status)
-                .containsExactly(200, 200, 413, 200);
-        assertThat(client.writeBatch(List.of(put, put))).allMatch(BatchResult::isAcknowledged);
-    }
-
-    @Test
-    void refusesOperationThatAnAbandonedRequestCouldUndo() {
-        for (WriteOperation later : List.of(WriteOperation.delete("w", "d"), PUT.withSourceVersion(2))) {
-            replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
-            assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT, later, createPut("other"))))
-                    .extracting(BatchResult::status)
-                    .containsExactly(504, 424, 200);
-            assertThat(requests.getLast().body).doesNotContain("\"d\"");
-        }
-    }
-
-    @Test
-    void refusesOperationThatTheFirstHalfOfADividedRequestCouldUndo() {
-        replies.addAll(List.of(new Reply(413, "text/html", "from a proxy", 0), DISCONNECT, createBatchAck(1)));
-        assertThat(client.writeBatch(List.of(PUT, WriteOperation.delete("w", "d"))))
-                .extracting(BatchResult::status)
-                .containsExactly(504, 424);
-    }
-
-    @Test
-    void doesNotResendOperationThatFollowsAnUnconditionalOneOfALostRequest() {
-        replies.addAll(List.of(DISCONNECT, createBatchAck(1)));
-        assertThat(client.writeBatch(
-                        List.of(PUT, WriteOperation.delete("w", "d").withSourceVersion(2))))
-                .extracting(BatchResult::status)
-                .containsExactly(504, 504);
-    }
-
-    @Test
-    void sendsOperationThatAnAbandonedRequestCannotUndo() {
-        WriteOperation delete = WriteOperation.delete("w", "d");
-        replies.addAll(List.of(DISCONNECT, createBatchAck(1), createBatchAck(1)));
-        assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT.withSourceVersion(1), delete)))
-                .allMatch(BatchResult::isAcknowledged);
-
-        String mismatch = formatProblem(412).replace("scripted", "version_mismatch");
-        replies.addAll(List.of(DISCONNECT, createReply("{\"results\": [" + mismatch + "]}"), createBatchAck(1)));
-        assertThat(client.writeBatch(List.of(FULL_REQUEST_PUT.withIfVersion(1), delete)))
-                .extracting(BatchResult::status)
-                .containsExactly(504, 200);
-
-        replies.addAll(List.of(DISCONNECT, createProblem(401, 0), createBatchAck(1)));
-        assertThat(client.writeBatch(
-                        List.of(FULL_REQUEST_PUT.withSourceVersion(1), delete.withSourceVersion(2), delete)))
-                .extracting(BatchResult::status)
-                .containsExactly(504, 200, 424);
-    }
-
-    @Test
-    void resendsRefusedPutWithThePatchThatMissedItsDocument() {
-        replies.add(createReply("{\"results\": [" + formatProblem(429) + "," + formatProblem(404) + "]}"));
-        replies.add(createBatchAck(2));
-        assertThat(client.writeBatch(List.of(PUT, WriteOperation.patch("w", "d", DocumentWrite.EMPTY.withTitle("t")))))
-                .allMatch(BatchResult::isAcknowledged);
-        assertThat(requests.get(1).body).isEqualTo(requests.getFirst().body);
     }
 
     @Test
@@ -324,41 +202,6 @@ final class WorthwiseClientTest {
                     .containsExactly(200, 400, 200);
             assertThatThrownBy(() -> client.writeDocument(invalid)).hasMessageContaining("cannot encode");
         }
-    }
-
-    @Test
-    void dividesRequestThatOneOperationInvalidates() {
-        Reply invalid = new Reply(400, PROBLEM_TYPE, formatProblem(400).replace("scripted", "invalid_request"), 0);
-        replies.addAll(List.of(invalid, invalid, createBatchAck(1)));
-        assertThat(client.writeBatch(List.of(createPut("a"), createPut("b"))))
-                .extracting(BatchResult::status)
-                .containsExactly(400, 200);
-    }
-
-    @Test
-    void problemDocumentOfAProxyIsNoRefusal() {
-        for (String body :
-                List.of("{\"title\": \"Service Unavailable\", \"status\": 503}", formatProblem(503), "null", "")) {
-            replies.clear();
-            replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, body, 0), ACK));
-            assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("504 outcome_unknown");
-        }
-        replies.clear();
-        String refusal = new String(Json.encodeValue(Problem.ofUnavailable("no leader")), StandardCharsets.UTF_8);
-        replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, refusal, 0), ACK));
-        assertThat(client.writeDocument(PUT).version()).isEqualTo(7);
-    }
-
-    @Test
-    void onlyTheGatewaysAnswerForADocumentMeansThatItIsAbsent() {
-        String fields = "{\"status\": 404, \"code\": \"not_found\", \"detail\": \"\"";
-        for (String rest :
-                List.of("}", ", \"retryable\": false, \"unknown_endpoint\": true}", ", \"retryable\": false}")) {
-            replies.add(new Reply(404, PROBLEM_TYPE, fields + rest, 0));
-        }
-        assertThatThrownBy(() -> client.getDocument("w", "d")).hasMessageContaining("404 unexpected_response");
-        assertThatThrownBy(() -> client.getDocument("w", "d")).hasMessageContaining("404 unknown_endpoint");
-        assertThat(client.getDocument("w", "d")).isEmpty();
     }
 
     /** As with the defaults, the request timeout would take the whole retry timeout. */
@@ -454,16 +297,6 @@ final class WorthwiseClientTest {
     }
 
     @Test
-    void resendsRefusedPutAfterALaterPatchIfBothHaveASourceVersion() {
-        replies.add(createReply("{\"results\": [" + formatProblem(429) + ", {\"status\": 200, \"version\": 1}]}"));
-        replies.add(createBatchAck(1));
-        assertThat(client.writeBatch(List.of(
-                        PUT.withSourceVersion(1),
-                        WriteOperation.patch("w", "d", DocumentWrite.EMPTY.withSourceVersion(2)))))
-                .allMatch(BatchResult::isAcknowledged);
-    }
-
-    @Test
     void keyForAllWorkspacesHasAnEmptyList() {
         replies.add(createReply("{\"keys\": [{\"key_id\": \"k\", \"workspace_ids\": null}]}"));
         assertThat(client.getAdmin().listKeys().getFirst().workspaceIds()).isEmpty();
@@ -521,10 +354,5 @@ final class WorthwiseClientTest {
 
     private static String formatProblem(int status) {
         return "{\"status\": " + status + ", \"code\": \"scripted\", \"detail\": \"\", \"retryable\": false}";
-    }
-
-    private static String formatReopening(long deletedVersion) {
-        return "{\"status\": 412, \"code\": \"workspace_reopened\", \"detail\": \"\", \"deleted_version\": "
-                + deletedVersion + "}";
     }
 }

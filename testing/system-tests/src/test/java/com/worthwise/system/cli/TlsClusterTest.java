@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 final class TlsClusterTest {
     private static final Path TYPESCRIPT_DIRECTORY = Path.of("../../clients/typescript");
+    private static final Path PYTHON_DIRECTORY = Path.of("../../clients/python");
 
     @TempDir
     Path directory;
@@ -54,6 +55,8 @@ final class TlsClusterTest {
                     String.join(",", file.gateways()),
                     "WORTHWISE_API_KEY",
                     file.readApiKey(),
+                    "WORTHWISE_CA_FILE",
+                    file.caFile(),
                     "NODE_EXTRA_CA_CERTS",
                     file.caFile());
             if (!Files.isDirectory(TYPESCRIPT_DIRECTORY.resolve("node_modules"))) {
@@ -62,6 +65,9 @@ final class TlsClusterTest {
             }
             CommandResult.runProcess(TYPESCRIPT_DIRECTORY, environment, "npm", "run", "test:cluster")
                     .requireOutput();
+            assertThat(CommandResult.runProcess(PYTHON_DIRECTORY, environment, "pytest", "-q", "tests/test_cluster.py")
+                            .requireOutput())
+                    .doesNotContain("skipped");
 
             cluster.killNode("node-1");
             for (int index = 0; index < 6; index++) {
