@@ -179,3 +179,8 @@ A second reader (a model) compared these with `bf7e083`.
 `AdminApiTest.listsNodesAndTheShardsOfOneWorkspace` failed once in a full run, seconds after its shared cluster had started: one log node was `unknown`,
 which a controller leader reports only in its first seconds, for a node without a heartbeat. The cause of that election was not traced. The test now reads
 the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions. It awaits a second reader.
+
+## Two tests that edit one chunk in quick succession
+
+`EmbedderFaultsTest.refusedChunkDelaysNoEditOfAnotherWorkspace` and `PendingChunksTest.discardsResultThatArrivesAfterItsChunkWasReplaced` need each save to reach the
+embedder, which [coalescing](typing-sessions.md) prevents on purpose. They now set `vector.coalescing_interval = 0s`, with the same workload and assertions. They await a second reader.

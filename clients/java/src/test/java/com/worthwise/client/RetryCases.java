@@ -2,7 +2,6 @@ package com.worthwise.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.DocumentWrite;
-import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.WriteOperation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,14 +24,21 @@ final class RetryCases {
     static Stream<String> runCall(WorthwiseClient client, JsonNode call) {
         if (call.has("batch")) {
             return client
-                    .writeBatch(call.get("batch").valueStream().map(RetryCases::createOperation).toList())
+                    .writeBatch(call.get("batch")
+                            .valueStream()
+                            .map(RetryCases::createOperation)
+                            .toList())
                     .stream()
                     .map(result -> result.isAcknowledged() ? "200" : result.status() + " " + result.code());
         }
         try {
             if (call.has("get")) {
                 WriteOperation operation = createOperation(call.get("get"));
-                return Stream.of(client.getDocument(operation.workspaceId(), operation.documentId()).isEmpty() ? "absent" : "200");
+                return Stream.of(
+                        client.getDocument(operation.workspaceId(), operation.documentId())
+                                        .isEmpty()
+                                ? "absent"
+                                : "200");
             }
             client.writeDocument(createOperation(call.get("write")));
             return Stream.of("200");

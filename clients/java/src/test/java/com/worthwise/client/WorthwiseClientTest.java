@@ -1,19 +1,13 @@
 package com.worthwise.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Named;
-import org.junit.jupiter.params.provider.MethodSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentWrite;
-import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.io.IOException;
@@ -34,12 +28,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retry rules, against a scripted gateway. */
@@ -89,7 +87,10 @@ final class WorthwiseClientTest {
     }
 
     static Stream<Named<JsonNode>> listRetryCases() {
-        return RetryCases.SUITE.get("cases").valueStream().map(node -> Named.of(node.get("name").asText(), node));
+        return RetryCases.SUITE
+                .get("cases")
+                .valueStream()
+                .map(node -> Named.of(node.get("name").asText(), node));
     }
 
     private static Reply expandReply(JsonNode reference) {

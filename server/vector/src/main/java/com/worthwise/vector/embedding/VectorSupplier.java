@@ -1,14 +1,13 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.vector.rows.ChunkChanges;
-
 import com.worthwise.runtime.timing.LingerPolicy;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.ChunkText;
 import com.worthwise.vector.pending.PendingChunk;
 import com.worthwise.vector.pending.PendingSet;
 import com.worthwise.vector.pending.RetryQueue;
+import com.worthwise.vector.rows.ChunkChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
