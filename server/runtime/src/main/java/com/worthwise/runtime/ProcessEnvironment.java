@@ -60,7 +60,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
             Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
     // Its tasks wait for the disk for about half of their time.
-    private final Executor workerPool = createWorkerPool(2);
+    private final Executor sharedWorkerPool = createWorkerPool(2);
+    private final Executor workerExecutor = task -> {
+        if (!WorkerContinuations.tryDeferTask(task)) {
+            sharedWorkerPool.execute(task);
+        }
+    };
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
     private final Executor backgroundPool = Executors.newCachedThreadPool(new DefaultThreadFactory("background", true));
     private final Executor flushPool = new WorkerPool(backgroundPool, timer, clock, FLUSH_THREAD_COUNT);
@@ -130,14 +135,14 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public Executor getWorkerExecutor() {
-        return workerPool;
+        return workerExecutor;
     }
 
     @Override
     public Executor createWorkerPool(double coreShare) {
         int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
         Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount));
-        return task -> pool.execute(() -> runTask(task));
+        return task -> pool.execute(() -> runTask(() -> WorkerContinuations.runTask(task)));
     }
 
     @Override

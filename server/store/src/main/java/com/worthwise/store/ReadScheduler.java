@@ -64,7 +64,9 @@ final class ReadScheduler implements ReadAdmission {
         for (ReadCost cost : ReadCost.values()) {
             Executor executor = switch (cost) {
                 case LOOKUP -> environment.getWorkerExecutor();
-                case SHORT_SCAN, LONG_SCAN -> environment.createWorkerPool(0.75);
+                // These threads also make the reads by key that follow a scan, and wait for the disk meanwhile.
+                case SHORT_SCAN -> environment.createWorkerPool(1.25);
+                case LONG_SCAN -> environment.createWorkerPool(0.75);
                 case FULL_SCAN -> environment.createWorkerPool(0.375);
             };
             queuesByCost.put(

@@ -47,6 +47,7 @@ public final class NettyTransport implements Transport {
 
     private final String ownAddress;
     private final NetworkThreads threads;
+    private final LocalSearchCalls localSearchCalls;
     private final ClusterSecret secret;
     private final @Nullable SslContext clientTls;
     private final HandlerRegistry handlers = new HandlerRegistry();
@@ -65,6 +66,7 @@ public final class NettyTransport implements Transport {
             String ownAddress, NetworkThreads threads, ClusterSecret secret, @Nullable SslContext clientTls) {
         this.ownAddress = ownAddress;
         this.threads = threads;
+        localSearchCalls = new LocalSearchCalls(threads.getSearchGroup());
         this.secret = secret;
         this.clientTls = clientTls;
     }
@@ -166,6 +168,18 @@ public final class NettyTransport implements Transport {
         }
     }
 
+    static <R> void completeCall(CompletableFuture<R> result, R response, @Nullable Throwable failure) {
+        if (failure == null) {
+            result.complete(response);
+        } else {
+            result.completeExceptionally(RpcException.fromFailure(failure));
+        }
+    }
+
+    static RpcException createLocalTimeout(Duration timeout) {
+        return new RpcException(RpcStatus.TIMEOUT, "no response from this node within " + timeout.toMillis() + " ms");
+    }
+
     long getTimelineId() {
         return timelineFilter.getTimelineId();
     }
@@ -232,24 +246,21 @@ public final class NettyTransport implements Transport {
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(
             RpcMethod<Q, R> method, Q request, Duration timeout) {
+        if (RpcMethod.isSearchStep(method.id())) {
+            return localSearchCalls.trackCall(dispatchLocally(method, request), timeout);
+        }
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = NetworkThreads.chooseLoop(
-                RpcMethod.isSearchStep(method.id()) ? threads.getSearchGroup() : threads.getGroup());
+        EventLoop loop = NetworkThreads.chooseLoop(threads.getGroup());
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
-                    () -> result.completeExceptionally(new RpcException(
-                            RpcStatus.TIMEOUT, "no response from this node within " + timeout.toMillis() + " ms")),
+                    () -> result.completeExceptionally(createLocalTimeout(timeout)),
                     timeout.toNanos(),
                     TimeUnit.NANOSECONDS);
             dispatchLocally(method, request)
                     .whenCompleteAsync(
                             (response, failure) -> {
                                 timeoutTask.cancel(false);
-                                if (failure == null) {
-                                    result.complete(response);
-                                } else {
-                                    result.completeExceptionally(RpcException.fromFailure(failure));
-                                }
+                                completeCall(result, response, failure);
                             },
                             loop);
         });

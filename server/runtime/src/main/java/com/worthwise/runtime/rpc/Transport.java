@@ -9,7 +9,8 @@ import java.util.function.Consumer;
  * Sends messages to nodes, this one included, by advertised address. Thread-safe.
  *
  * <p>Messages can be lost, delayed and reordered, and one-way messages can be duplicated. A call reaches its handler at
- * most once. Futures complete on a network thread. A message has at most {@link #MAX_MESSAGE_BYTES}, and the {@code
+ * most once. Futures complete on a network thread. The step of a search on this node runs its handler on the
+ * calling thread, and can complete there or on a worker. A message has at most {@link #MAX_MESSAGE_BYTES}, and the {@code
  * bytes} fields of a received message share its buffer, so copy a small field before retaining it.
  */
 public interface Transport {
