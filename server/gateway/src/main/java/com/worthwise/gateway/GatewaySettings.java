@@ -18,7 +18,7 @@ public final class GatewaySettings {
     public static final Setting<Duration> QUERY_LINGER = Setting.ofDuration(
             "gateway.query_linger",
             "10ms",
-            "Least interval between calls to the query embedder. Queries that arrive within it share a call.");
+            "Longest wait of a query while four calls to the query embedder are running. The queries that wait share a call.");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
             "gateway.hedge_delay",
             "30ms",

@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class QueryEmbedder {
     private static final int MAX_CONCURRENT_CALL_COUNT = 64;
+    /** Below this many running calls, a query waits for no others. So batches grow with the load, and need no timer. */
+    private static final int MAX_UNDELAYED_CALL_COUNT = 4;
+
     private static final long FIRST_RETRY_DELAY_MILLIS = 5;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
@@ -98,7 +101,23 @@ final class QueryEmbedder {
         synchronized (this) {
             queue.add(query);
         }
-        trigger.requestFlush();
+        requestFlush();
+    }
+
+    /** The linger bounds the wait for a running call, which is long with a slow embedder. */
+    private void requestFlush() {
+        boolean delayed;
+        synchronized (this) {
+            if (queue.isEmpty()) {
+                return;
+            }
+            delayed = runningCallCount >= MAX_UNDELAYED_CALL_COUNT;
+        }
+        if (delayed) {
+            trigger.requestFlush();
+        } else {
+            flushQueue();
+        }
     }
 
     private void flushQueue() {
@@ -128,9 +147,8 @@ final class QueryEmbedder {
 
     private void sendBatch(List<Query> batch) {
         embedder.embedTexts(batch.stream().map(Query::getNextInput).toList()).whenComplete((vectors, failure) -> {
-            boolean backlogged;
             synchronized (this) {
-                backlogged = runningCallCount-- == MAX_CONCURRENT_CALL_COUNT;
+                runningCallCount--;
             }
             for (int index = 0; index < batch.size(); index++) {
                 if (failure == null) {
@@ -139,9 +157,7 @@ final class QueryEmbedder {
                     handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
                 }
             }
-            if (backlogged) {
-                trigger.requestFlush();
-            }
+            requestFlush();
         });
     }
 

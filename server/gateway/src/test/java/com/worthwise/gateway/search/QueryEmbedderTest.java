@@ -1,5 +1,7 @@
 package com.worthwise.gateway.search;
 
+import java.util.ArrayList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +20,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryEmbedderTest {
+    private static final HttpResponse VECTOR_RESPONSE =
+            HttpResponse.ofJson(200, "{\"data\": [{\"embedding\": [1]}]}".getBytes(StandardCharsets.UTF_8));
+
     @Test
     void forbiddenQueryFailsNoOtherQueryOfItsCall() {
         Simulation simulation = new Simulation(1);
@@ -26,28 +31,57 @@ class QueryEmbedderTest {
                 .setHttpHandler(request -> CompletableFuture.completedFuture(
                         new String(request.body(), StandardCharsets.UTF_8).contains("forbidden")
                                 ? HttpResponse.ofJson(403, new byte[0])
-                                : HttpResponse.ofJson(
-                                        200, "{\"data\": [{\"embedding\": [1]}]}".getBytes(StandardCharsets.UTF_8))));
-        SimulatedNode node = simulation.startNode(
-                "gateway:1",
-                Settings.DEFAULTS
-                        .with(EmbedderSettings.DOCUMENT_URL, "http://embedder:1/v1/embeddings")
-                        .with(EmbedderSettings.DIMENSIONS, "1"));
+                                : VECTOR_RESPONSE));
+        SimulatedNode node = startGateway(simulation);
         QueryEmbedder embedder = new QueryEmbedder(
                 node,
                 OpenAiEmbedder.forQueries(node),
                 Duration.ofMillis(5),
                 new CheckTimer(node, Duration.ofMillis(100)));
 
-        // The first query is sent at once, and the others share a call.
-        List<CompletableFuture<float[]>> vectors = Stream.of("first", "forbidden", "allowed")
+        // The first five queries are sent at once, and the others share a call.
+        for (int index = 0; index < 5; index++) {
+            embedder.embedQuery(ByteString.copyFromUtf8("first"), node.getMonotonicMillis() + 2000);
+        }
+        List<CompletableFuture<float[]>> vectors = Stream.of("forbidden", "allowed")
                 .map(text -> embedder.embedQuery(ByteString.copyFromUtf8(text), node.getMonotonicMillis() + 2000))
                 .toList();
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(vectors)
                 .extracting(CompletableFuture::state)
-                .containsExactly(Future.State.SUCCESS, Future.State.FAILED, Future.State.SUCCESS);
-        assertThat(vectors.get(1).exceptionNow()).hasMessageContaining("refuses this query and accepts others");
+                .containsExactly(Future.State.FAILED, Future.State.SUCCESS);
+        assertThat(vectors.getFirst().exceptionNow()).hasMessageContaining("refuses this query and accepts others");
+    }
+
+    @Test
+    void queriesWaitOnlyWhileSeveralCallsAreRunning() {
+        Simulation simulation = new Simulation(1);
+        List<CompletableFuture<HttpResponse>> calls = new ArrayList<>();
+        simulation.startNode("embedder:1", Settings.DEFAULTS).setHttpHandler(_ -> {
+            calls.add(new CompletableFuture<>());
+            return calls.getLast();
+        });
+        SimulatedNode node = startGateway(simulation);
+        QueryEmbedder embedder = new QueryEmbedder(
+                node, OpenAiEmbedder.forQueries(node), Duration.ofSeconds(1), new CheckTimer(node, Duration.ofMillis(100)));
+
+        for (int index = 0; index < 20; index++) {
+            embedder.embedQuery(ByteString.copyFromUtf8("query " + index), node.getMonotonicMillis() + 2000);
+        }
+        simulation.runFor(Duration.ofMillis(50));
+        assertThat(calls).hasSize(5);
+
+        calls.subList(0, 2).forEach(call -> call.complete(VECTOR_RESPONSE));
+        simulation.runFor(Duration.ofMillis(50));
+        assertThat(calls).hasSize(6);
+    }
+
+    private static SimulatedNode startGateway(Simulation simulation) {
+        return simulation.startNode(
+                "gateway:1",
+                Settings.DEFAULTS
+                        .with(EmbedderSettings.DOCUMENT_URL, "http://embedder:1/v1/embeddings")
+                        .with(EmbedderSettings.DIMENSIONS, "1"));
     }
 }
