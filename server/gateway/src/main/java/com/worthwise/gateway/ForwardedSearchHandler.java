@@ -1,6 +1,7 @@
 package com.worthwise.gateway;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.PageText;
+
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.search.SearchApi;
@@ -38,7 +39,7 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
                         ApiException error = ApiException.fromFailure(failure);
                         result.setErrorCode(error.getCode().name()).setErrorDetail(String.valueOf(error.getMessage()));
                     } else if (response.getBodyLength() <= message.getMaxResponseBytes()) {
-                        result.setBody(UnsafeByteOperations.unsafeWrap(response.body()));
+                        result.setCompressedBody(PageText.compressText(response.body()));
                     }
                     return result.build();
                 });

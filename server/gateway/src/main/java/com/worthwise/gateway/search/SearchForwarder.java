@@ -1,5 +1,7 @@
 package com.worthwise.gateway.search;
 
+import com.worthwise.protocol.PageText;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
@@ -239,7 +241,7 @@ final class SearchForwarder {
             if (!response.getErrorCode().isEmpty()) {
                 throw new ApiException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorDetail());
             }
-            if (response.getBody().isEmpty()) {
+            if (response.getCompressedBody().isEmpty()) {
                 synchronized (this) {
                     untriedAddresses.removeIf(address -> !address.equals(ownAddress));
                 }
@@ -247,7 +249,7 @@ final class SearchForwarder {
                         ErrorCode.UNAVAILABLE,
                         "the response exceeds max_response_bytes=" + message.getMaxResponseBytes());
             }
-            return HttpResponse.ofJson(200, response.getBody().toByteArray());
+            return HttpResponse.ofJson(200, new PageText(response.getCompressedBody()).readText());
         }
 
         private void handleFailure(ApiException error, boolean local) {
