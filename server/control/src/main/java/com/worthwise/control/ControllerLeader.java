@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.worthwise.consensus.Membership;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.NodeRecord;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
@@ -134,6 +135,11 @@ final class ControllerLeader {
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
                     .putAllSilentNodeEpochs(silentNodeEpochs)
                     .addAllDeclaredLostAddresses(declaredLostAddresses);
+        }
+        for (NodeRecord record : context.state.getNodes()) {
+            if (record.getNode().getFailureDomain().equals(node.getFailureDomain())) {
+                response.addSameDomainAddresses(record.getNode().getAddress());
+            }
         }
         Long sentVersion = sentVersionsByAddress.put(node.getAddress(), context.state.getDirectoryVersion());
         // A lossy recovery reuses versions, so one that another leader sent can stand for another directory.

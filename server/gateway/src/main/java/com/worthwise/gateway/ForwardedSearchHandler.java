@@ -1,10 +1,9 @@
 package com.worthwise.gateway;
 
-import com.worthwise.protocol.PageText;
-
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.search.SearchApi;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.RunSearchRequest;
 import com.worthwise.protocol.message.RunSearchResponse;
 import com.worthwise.runtime.http.HttpResponse;

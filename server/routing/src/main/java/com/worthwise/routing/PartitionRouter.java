@@ -49,6 +49,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
     private final Map<Long, PartitionRoute> routesById = new ConcurrentHashMap<>();
     private volatile PartitionIndex<PartitionRoute> routeIndex = createIndex();
     private Set<Long> foreignPartitionIds = Set.of();
+    private volatile Set<String> sameDomainAddresses = Set.of();
 
     public PartitionRouter(NodeEnvironment environment, ReplicaGroupClient controller) {
         this.environment = environment;
@@ -74,6 +75,11 @@ public final class PartitionRouter implements ControllerLink.Participant {
     public ReadConfirmation createReadConfirmation(ByteString key) {
         PartitionRoute route = findRoute(key);
         return route == null ? ReadConfirmation.getDefaultInstance() : confirmationSource.apply(route.getPartitionId());
+    }
+
+    /** Returns true if the controller has reported that {@code address} is in this node's failure domain. It is a hint. */
+    public boolean isNearby(String address) {
+        return sameDomainAddresses.contains(address);
     }
 
     /** Returns the cached route of {@code key}, or null. */
@@ -253,6 +259,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
 
     @Override
     public void handleHeartbeatResponse(HeartbeatResponse response) {
+        sameDomainAddresses = Set.copyOf(response.getSameDomainAddressesList());
         response.getAssignmentsList().stream().map(Assignment::getLocation).forEach(this::learnLocation);
         response.getDirectory().getPartitionsList().forEach(this::learnLocation);
     }

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The threads on which the step of a search on its own node completes. */
 class WorkerContinuationsTest {
-    private static final RpcMethod<Empty, Empty> SEARCH_STEP = new RpcMethod<>(601, "step", Empty.parser(), Empty.parser());
+    private static final RpcMethod<Empty, Empty> SEARCH_STEP =
+            new RpcMethod<>(601, "step", Empty.parser(), Empty.parser());
     private static final String ADDRESS = "127.0.0.1:1";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

@@ -1,7 +1,5 @@
 package com.worthwise.gateway.search;
 
-import com.worthwise.protocol.PageText;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
@@ -11,6 +9,7 @@ import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;

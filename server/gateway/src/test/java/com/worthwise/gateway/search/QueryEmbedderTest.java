@@ -1,7 +1,5 @@
 package com.worthwise.gateway.search;
 
-import java.util.ArrayList;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +11,7 @@ import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -64,7 +63,10 @@ class QueryEmbedderTest {
         });
         SimulatedNode node = startGateway(simulation);
         QueryEmbedder embedder = new QueryEmbedder(
-                node, OpenAiEmbedder.forQueries(node), Duration.ofSeconds(1), new CheckTimer(node, Duration.ofMillis(100)));
+                node,
+                OpenAiEmbedder.forQueries(node),
+                Duration.ofSeconds(1),
+                new CheckTimer(node, Duration.ofMillis(100)));
 
         for (int index = 0; index < 20; index++) {
             embedder.embedQuery(ByteString.copyFromUtf8("query " + index), node.getMonotonicMillis() + 2000);
