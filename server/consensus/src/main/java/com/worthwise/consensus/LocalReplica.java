@@ -98,7 +98,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 .setReplicaId(record.getReplicaId())
                 .setAddress(environment.getAddress())
                 .build();
-        EventLoop loop = new GuardedEventLoop(environment.createEventLoop("raft-" + groupId), this::handleDiskFailure);
+        EventLoop loop = new GuardedEventLoop(environment.createCommitLoop("raft-" + groupId), this::handleDiskFailure);
         this.context = new ReplicaContext(host, groupId, self, loop, log, environment.createRandom());
         this.record = record.toBuilder().clearPendingRecovery().build();
         this.owner = owner;

@@ -24,7 +24,7 @@ final class StallableWal implements EventLoop {
     NodeEnvironment createEnvironment() {
         return (NodeEnvironment) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {NodeEnvironment.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("createEventLoop") && arguments[0].equals("raft-wal")) {
+                    if (method.getName().equals("createDedicatedLoop") && arguments[0].equals("raft-wal")) {
                         return this;
                     }
                     try {

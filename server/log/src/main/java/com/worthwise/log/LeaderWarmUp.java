@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.runtime.Clock;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftHost;
@@ -29,38 +31,62 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWarmUp.class);
-    private static final int ROUND_COUNT = 2000;
+    private static final int CHANGE_COUNT = 16_000;
     private static final int CHANGES_PER_ROUND = 8;
+    /** A node is busy once it has followed this many changes in one window. */
+    private static final int MIN_WINDOW_CHANGE_COUNT = 200;
+
+    private static final long WINDOW_MILLIS = 250;
     private static final List<String> PRELOADED_JAR_CLASSES = List.of(
             LeaderWarmUp.class.getName(), RaftHost.class.getName(), Change.class.getName(), "io.microraft.RaftNode");
 
     private final Executor executor;
 
-    /** Stays true after the last round. It guards {@link #finishedRoundCount}. */
+    /** Stays true after the last round. It guards {@link #finishedChangeCount}. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
-    private int finishedRoundCount;
+    private final Clock clock;
+    private int finishedChangeCount;
+    private long windowIndex;
+    private int windowChangeCount;
+    private int previousWindowChangeCount;
 
-    LeaderWarmUp(Executor executor) {
+    LeaderWarmUp(Executor executor, Clock clock) {
+        this.clock = clock;
         this.executor = executor;
     }
 
     void offerChanges(PartitionState state, List<Change> changes) {
-        if (changes.size() < CHANGES_PER_ROUND || claimed.get() || claimed.getAndSet(true)) {
+        if (changes.isEmpty() || claimed.get() || !recordLoad(changes.size()) || claimed.getAndSet(true)) {
             return;
         }
+        List<Change> roundChanges = changes.subList(0, Math.min(changes.size(), CHANGES_PER_ROUND));
         executor.execute(() -> {
-            if (finishedRoundCount == 0) {
+            if (finishedChangeCount == 0) {
                 PRELOADED_JAR_CLASSES.forEach(ClassPreloader::preloadJar);
             }
             try {
-                runRound(state, changes.subList(0, CHANGES_PER_ROUND));
+                runRound(state, roundChanges);
             } catch (InvalidProtocolBufferException | RuntimeException e) {
                 // The replica may have closed, split or begun a state copy.
                 LOGGER.debug("a warm-up round failed", e);
             }
-            claimed.set(++finishedRoundCount == ROUND_COUNT);
+            finishedChangeCount += roundChanges.size();
+            claimed.set(finishedChangeCount >= CHANGE_COUNT);
         });
+    }
+
+    /** Returns true if the node is busy. */
+    private synchronized boolean recordLoad(int changeCount) {
+        long currentIndex = Math.floorDiv(clock.getMonotonicMillis(), WINDOW_MILLIS);
+        if (currentIndex != windowIndex) {
+            previousWindowChangeCount = currentIndex == windowIndex + 1 ? windowChangeCount : 0;
+            windowChangeCount = 0;
+            windowIndex = currentIndex;
+        }
+        windowChangeCount += changeCount;
+        return changeCount >= CHANGES_PER_ROUND
+                || Math.max(windowChangeCount, previousWindowChangeCount) >= MIN_WINDOW_CHANGE_COUNT;
     }
 
     /** Messages are serialized and parsed too, as the transport would. */

@@ -48,7 +48,7 @@ final class LogContext {
     LogContext(NodeEnvironment environment) {
         this.environment = environment;
         backlogExecutor = environment.createWorkerPool(0.375);
-        leaderWarmUp = new LeaderWarmUp(backlogExecutor);
+        leaderWarmUp = new LeaderWarmUp(backlogExecutor, environment.getClock());
         freeVersionMapBytes = new AtomicLong(environment.getMemoryPlan().getBytes(OffHeapBudget.VERSION_MAP));
         versionMapThrottle = new Throttle(environment.getClock(), VERSION_MAP_LOAD_BYTES_PER_SECOND);
         Settings settings = environment.getSettings();

@@ -42,8 +42,7 @@ public final class LogSettings {
     public static final Setting<Duration> LINGER = Setting.ofDuration(
             "log.linger",
             "10ms",
-            "Interval at which a busy partition turns its queued writes into one log entry. A longer one saves CPU and"
-                    + " delays acknowledgements.");
+            "Longest time that a write waits for the partition's previous log entry, or for other writes to share its own.");
 
     public static final Setting<Long> MAX_QUEUED_BYTES =
             Setting.ofSize("log.max_queued_bytes", "32MiB", "Writes that one partition queues before it answers 429.");

@@ -12,6 +12,7 @@ import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PageText;
+import com.worthwise.runtime.SystemClock;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.WriteOperation;
@@ -212,7 +213,7 @@ final class TextDeltaTest {
         List<Change> changes = Collections.nCopies(8, change);
         Object expectedRows = replica.dumpRows();
         List<Runnable> tasks = new ArrayList<>();
-        LeaderWarmUp warmUp = new LeaderWarmUp(tasks::add);
+        LeaderWarmUp warmUp = new LeaderWarmUp(tasks::add, new SystemClock());
 
         int roundCount = 0;
         for (int index = 0; index < 3000; index++) {

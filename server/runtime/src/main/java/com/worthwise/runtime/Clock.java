@@ -16,6 +16,11 @@ public interface Clock {
         return getMonotonicNanos();
     }
 
+    /** Like {@link #getWallClockMillis}, with the best resolution that the clock has. */
+    default long getWallClockNanos() {
+        return getWallClockMillis() * 1_000_000;
+    }
+
     default long getMonotonicMillis() {
         return Math.floorDiv(getMonotonicNanos(), 1_000_000);
     }

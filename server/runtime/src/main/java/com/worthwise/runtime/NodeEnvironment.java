@@ -37,6 +37,16 @@ public interface NodeEnvironment {
     /** Returns a new serial executor. A task that blocks on the disk delays other loops by milliseconds at most. */
     EventLoop createEventLoop(String name);
 
+    /** Returns a new serial executor for short tasks that acknowledgments wait for. Only such loops share its threads. */
+    default EventLoop createCommitLoop(String name) {
+        return createEventLoop(name);
+    }
+
+    /** Returns a new serial executor with a thread of its own, whose timers are not rounded. */
+    default EventLoop createDedicatedLoop(String name) {
+        return createEventLoop(name);
+    }
+
     /** Returns the pool, two threads for each core, for reads and parsing that a request waits for. */
     Executor getWorkerExecutor();
 

@@ -1,5 +1,7 @@
 package com.worthwise.runtime;
 
+import java.util.function.Consumer;
+
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
@@ -58,6 +60,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
     private final Executor loopPool = new WorkerPool(
             Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, clock, Integer.MAX_VALUE);
+    private final Executor commitPool = new WorkerPool(
+            Executors.newCachedThreadPool(new DefaultThreadFactory("commit", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
     // Its tasks wait for the disk for about half of their time.
     private final Executor sharedWorkerPool = createWorkerPool(2);
@@ -129,8 +133,21 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public EventLoop createEventLoop(String name) {
-        return new PooledEventLoop(
-                loopPool, timer, failure -> halt("a task of event loop " + name + " failed", failure));
+        return new PooledEventLoop(loopPool, timer, createFailureHandler(name));
+    }
+
+    @Override
+    public EventLoop createCommitLoop(String name) {
+        return new PooledEventLoop(commitPool, timer, createFailureHandler(name));
+    }
+
+    @Override
+    public EventLoop createDedicatedLoop(String name) {
+        return new ThreadEventLoop(name, false, createFailureHandler(name));
+    }
+
+    private Consumer<Throwable> createFailureHandler(String loopName) {
+        return failure -> halt("a task of event loop " + loopName + " failed", failure);
     }
 
     @Override

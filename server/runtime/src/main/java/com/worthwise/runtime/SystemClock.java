@@ -2,6 +2,8 @@ package com.worthwise.runtime;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /** The clocks of the operating system. */
 public final class SystemClock implements Clock {
@@ -23,5 +25,10 @@ public final class SystemClock implements Clock {
     /** Defers loading the management classes, which commands of the client never need. */
     private static final class Threads {
         static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+    }
+
+    @Override
+    public long getWallClockNanos() {
+        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     }
 }

@@ -25,10 +25,17 @@ public final class ThreadEventLoop implements EventLoop {
 
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
+    private final boolean roundsDelays;
     private volatile @Nullable Thread thread;
 
     /** {@code failureHandler} receives every exception that escapes a task. */
     public ThreadEventLoop(String name, Consumer<Throwable> failureHandler) {
+        this(name, true, failureHandler);
+    }
+
+    /** If {@code roundsDelays} is false, each timer fires at its own time, and can cost a wake-up. */
+    ThreadEventLoop(String name, boolean roundsDelays, Consumer<Throwable> failureHandler) {
+        this.roundsDelays = roundsDelays;
         this.failureHandler = failureHandler;
         ThreadFactory threadFactory = new DefaultThreadFactory(name, true);
         executor = new ScheduledThreadPoolExecutor(
@@ -44,8 +51,8 @@ public final class ThreadEventLoop implements EventLoop {
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        Future<?> future =
-                executor.schedule(() -> runTask(task), roundDelayNanos(delay.toNanos()), TimeUnit.NANOSECONDS);
+        long delayNanos = roundsDelays ? roundDelayNanos(delay.toNanos()) : delay.toNanos();
+        Future<?> future = executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }
 

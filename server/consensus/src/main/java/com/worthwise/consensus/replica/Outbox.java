@@ -1,5 +1,7 @@
 package com.worthwise.consensus.replica;
 
+import com.worthwise.runtime.EventLoop;
+
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
@@ -28,11 +30,14 @@ public final class Outbox {
     private static final int MIN_SHARED_GROUP_COUNT = 4;
 
     private final NodeEnvironment environment;
+    private final EventLoop timer;
     private final Map<String, PendingBatch> batchesByAddress = new HashMap<>();
     private volatile Set<String> batchedAddresses = Set.of();
 
     Outbox(NodeEnvironment environment) {
         this.environment = environment;
+        // The shared timer would round the delay up to 2 ms.
+        timer = environment.createDedicatedLoop("raft-outbox");
     }
 
     /** Batches for the peers that follow, or that lead, enough of the groups in their keepalive. */
@@ -64,9 +69,7 @@ public final class Outbox {
         if (batch == null) {
             batch = new PendingBatch();
             batchesByAddress.put(address, batch);
-            environment
-                    .getTimer()
-                    .schedule(
+            timer.schedule(
                             BATCH_DELAY,
                             () -> environment
                                     .getTransport()

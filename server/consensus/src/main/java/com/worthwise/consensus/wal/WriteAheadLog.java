@@ -110,7 +110,7 @@ public final class WriteAheadLog {
         manifest.syncManifest(firstSegment);
         this.diskStatus = measureDiskStatus(environment.getDisk());
         this.minFreeBytes = computeMinFreeBytes(environment.getDisk());
-        this.loop = environment.createEventLoop("raft-wal");
+        this.loop = environment.createDedicatedLoop("raft-wal");
     }
 
     /** Returns false if this start found records damaged or missing that had been durable. */

@@ -210,6 +210,7 @@ final class PartitionWriteQueue {
         flusher.recordSentRequest();
         LeaderCall<WriteResponse> call = route.getClient().startLeaderCall(LogMethods.WRITE, request.build(), timeout);
         long sentMillis = getNowMillis();
+        long sentNanos = context.environment().getClock().getMonotonicNanos();
         EventLoop.ScheduledTask stallCheck =
                 timer.schedule(Duration.ofMillis(stallPolicy.getDelayMillis()), () -> handleStall(call));
         call.response().whenComplete((response, failure) -> {
@@ -226,6 +227,7 @@ final class PartitionWriteQueue {
                 lastResponseMillis = getNowMillis();
                 stallPolicy.recordCall(sentMillis, getNowMillis());
                 if (singleCount > 0) {
+                    flusher.recordResponseTime(context.environment().getClock().getMonotonicNanos() - sentNanos);
                     ackLatency.recordAnswer(writes.getFirst().getEnqueuedMillis(), lastResponseMillis);
                 }
                 deferred = handleResponse(writes, response);

@@ -23,7 +23,6 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.timing.LingerPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +34,7 @@ import org.slf4j.LoggerFactory;
  * Proposes the commands of one leadership of a partition. {@link #submitWrite}, {@link #submitReport}, {@link
  * #getRates} and {@link #getBacklogChunkCount} are thread-safe. The rest runs on the group's event loop.
  *
- * <p>A write to an idle partition is proposed at once. Under load, entries are proposed at multiples of the linger on
- * the monotonic clock, so that the partitions of a node share their fsyncs.
+ * <p>{@link EntryTrigger} decides when queued writes are proposed.
  *
  * <p>An entry is evaluated against the rows that the earlier entries leave, so the evaluation waits until the group has appended or
  * refused the previous proposal. An appended entry stays in the log for the rest of the term, even if its proposal times out. Every
@@ -60,7 +58,7 @@ public final class LeaderWriter {
     private final Clock clock;
     private final LogClock logClock;
     private final WritePreparer preparer;
-    private final LingerPolicy linger;
+    private final EntryTrigger trigger;
     private final WriteQueue queue;
     private final WriteStatistics statistics;
     private final BacklogTracker tracker;
@@ -68,8 +66,6 @@ public final class LeaderWriter {
     private RowOverlay overlay;
     private volatile long backlogChunkCount;
     private boolean collectingReports;
-    /** True if the queue's requests wait for reports or for an entry to apply, rather than for a timer. */
-    private boolean blocked;
 
     /** True until the group has appended or refused the last entry. */
     private boolean appending;
@@ -78,7 +74,6 @@ public final class LeaderWriter {
     private boolean paused;
 
     private long pauseCount;
-    private int unappliedEntryCount;
     private long unchangedSummaryCount;
     private long lastProposalNanos;
 
@@ -93,8 +88,8 @@ public final class LeaderWriter {
         clock = context.clock();
         preparer = new WritePreparer(state, context.memory());
         overlay = new RowOverlay(state);
-        linger = new LingerPolicy(group.getEventLoop(), clock, context.limits().linger(), this::proposeQueuedWrites);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
+        trigger = new EntryTrigger(group.getEventLoop(), queue, context.limits().linger(), this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);
@@ -203,7 +198,7 @@ public final class LeaderWriter {
         if (!summary.equals(state.getBacklogSummary())
                 || (summary.getShardsCount() > 0 && ++unchangedSummaryCount % SUMMARY_REPEAT_PERIOD == 0)) {
             proposeCommand(LogCommand.newBuilder().setBacklog(summary), Boolean.class);
-        } else if (unappliedEntryCount == 0
+        } else if (trigger.getUnappliedEntryCount() == 0
                 && clock.getMonotonicNanos() - lastProposalNanos >= MIN_TICK_INTERVAL_NANOS) {
             proposeCommand(LogCommand.newBuilder(), Boolean.class);
         }
@@ -218,7 +213,7 @@ public final class LeaderWriter {
 
     private void prepareAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
         try {
-            queueWrite(preparer.prepareWrite(request.getOperationsList(), response), response);
+            queue.addWrite(preparer.prepareWrite(request.getOperationsList(), response), response, clock.getMonotonicMillis());
         } catch (DiskException e) {
             response.completeExceptionally(
                     new RpcException(RpcStatus.UNAVAILABLE, "cannot read the rows of a write: " + e.getMessage()));
@@ -227,15 +222,7 @@ public final class LeaderWriter {
             response.completeExceptionally(e);
         } finally {
             queue.releaseReservation(response);
-        }
-    }
-
-    private void queueWrite(PreparedWrite prepared, CompletableFuture<WriteResponse> response) {
-        queue.addWrite(prepared, response, clock.getMonotonicMillis());
-        if (queue.hasFullEntry()) {
-            group.getEventLoop().execute(this::proposeQueuedWrites);
-        } else {
-            linger.scheduleFlush();
+            trigger.handlePreparedWrite();
         }
     }
 
@@ -253,22 +240,16 @@ public final class LeaderWriter {
 
     private void resumeProposing() {
         overlay.evictEntries(queue.findMinReadVersion());
-        if (blocked) {
-            proposeQueuedWrites();
-        }
+        proposeQueuedWrites();
     }
 
     private void proposeQueuedWrites() {
-        while (true) {
-            boolean ready = !collectingReports
-                    && !appending
-                    && !paused
-                    && unappliedEntryCount < MAX_UNAPPLIED_ENTRY_COUNT
-                    && !overlay.isFull();
-            blocked = !ready && queue.hasPreparedWrite();
-            if (!ready || !queue.hasPreparedWrite()) {
-                return;
-            }
+        while (trigger.isEntryDue()
+                && !collectingReports
+                && !appending
+                && !paused
+                && trigger.getUnappliedEntryCount() < MAX_UNAPPLIED_ENTRY_COUNT
+                && !overlay.isFull()) {
             evaluateEntry();
         }
     }
@@ -315,7 +296,7 @@ public final class LeaderWriter {
                 .setOutcomes(outcomes.setLeaderAppliedVersion(state.getApplied().getAppliedVersion()))
                 .build()
                 .toByteString();
-        unappliedEntryCount++;
+        trigger.recordProposedEntry();
         appending = true;
         CompletableFuture<Boolean> proposal = group.proposeCommand(command, Boolean.class);
         // Not a task of the loop, which discards its tasks when the replica closes.
@@ -355,7 +336,7 @@ public final class LeaderWriter {
 
     private void finishEntry(BacklogAdmission.Reservation reservation, boolean overlayValid) {
         reservation.release();
-        unappliedEntryCount--;
+        trigger.recordFinishedEntry();
         if (!overlayValid && !paused && !queue.isClosed()) {
             LOGGER.warn(
                     "an entry did not apply, so the leader discards its overlay: partitionId={}", group.getGroupId());

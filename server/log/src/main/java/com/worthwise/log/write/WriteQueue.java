@@ -110,6 +110,10 @@ final class WriteQueue {
         return !writes.isEmpty();
     }
 
+    synchronized boolean hasReservedWrite() {
+        return !reservedWrites.isEmpty();
+    }
+
     synchronized boolean isClosed() {
         return closeReason != null;
     }

@@ -63,6 +63,7 @@ public final class NetworkThreads implements AutoCloseable {
     private final EventLoopGroup group;
     private final EventLoopGroup priorityGroup;
     private final EventLoopGroup searchGroup;
+    private final EventLoopGroup commitGroup;
 
     public NetworkThreads(int threadCount) {
         this(threadCount, Duration.ZERO);
@@ -76,6 +77,7 @@ public final class NetworkThreads implements AutoCloseable {
     public NetworkThreads(int threadCount, Duration pollInterval, int searchThreadCount, Duration searchPollInterval) {
         group = createGroup("network", threadCount, pollInterval);
         priorityGroup = createGroup("network-priority", 1, pollInterval);
+        commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 2), Duration.ZERO);
         searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval);
     }
 
@@ -91,6 +93,11 @@ public final class NetworkThreads implements AutoCloseable {
     /** Returns the loops outside {@link #getGroup} for the steps of searches. Their threads start on first use. */
     public EventLoopGroup getSearchGroup() {
         return searchGroup;
+    }
+
+    /** Returns the loops for writes and Raft messages. These are batched already, so their polls are not paced. */
+    public EventLoopGroup getCommitGroup() {
+        return commitGroup;
     }
 
     /** Returns the loop of the calling thread if it is in {@code group}, which saves a wake-up, or else the next one. */
@@ -153,6 +160,7 @@ public final class NetworkThreads implements AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         priorityGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        commitGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         searchGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 

@@ -241,6 +241,9 @@ public final class NettyTransport implements Transport {
         if (RpcMethod.hasPriority(methodId)) {
             return threads.getPriorityLoop();
         }
+        if (RpcMethod.isCommitStep(methodId)) {
+            return threads.getCommitGroup().next();
+        }
         return RpcMethod.isSearchStep(methodId) ? threads.getSearchGroup().next() : null;
     }
 
@@ -250,7 +253,7 @@ public final class NettyTransport implements Transport {
             return localSearchCalls.trackCall(dispatchLocally(method, request), timeout);
         }
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = NetworkThreads.chooseLoop(threads.getGroup());
+        EventLoop loop = NetworkThreads.chooseLoop(RpcMethod.isCommitStep(method.id()) ? threads.getCommitGroup() : threads.getGroup());
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
                     () -> result.completeExceptionally(createLocalTimeout(timeout)),

@@ -9,18 +9,27 @@ import com.google.protobuf.Parser;
  * 1000 an idle connection that shows the exit of a peer.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
- * their handlers must respond at once. Search methods share another such thread. Only the methods 340-344 can be
+ * their handlers must respond at once. Search methods share another such thread, and so do the steps of a commit: 100, 122 and 200.
+ * Only the methods 340-344 can be
  * called from another timeline.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
         int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
     private static final int IDS_PER_BLOCK = 100;
     private static final int SEARCH_BLOCK = 6;
+    private static final int COMMIT_BLOCK = -1;
+    private static final int RAFT_MESSAGE_ID = 100;
+    private static final int RAFT_BATCH_ID = 122;
+    private static final int WRITE_ID = 200;
     private static final int FIRST_CROSS_TIMELINE_ID = 340;
     private static final int LAST_CROSS_TIMELINE_ID = 344;
 
     static int getBlock(int id) {
-        return id / IDS_PER_BLOCK;
+        return isCommitStep(id) ? COMMIT_BLOCK : id / IDS_PER_BLOCK;
+    }
+
+    static boolean isCommitStep(int id) {
+        return id == RAFT_MESSAGE_ID || id == RAFT_BATCH_ID || id == WRITE_ID;
     }
 
     static boolean hasPriority(int id) {
