@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.PageText;
+
 import com.worthwise.runtime.Clock;
 
 import com.google.protobuf.ByteString;
@@ -113,7 +115,7 @@ final class LeaderWarmUp {
                                         : change.getKey().concat(change.getKey()))
                         .getPutBuilder()
                         .setHeader(change.getHeader())
-                        .setPlainText(ByteString.copyFrom(
+                        .setEditedText(PageText.compressText(
                                 DocumentText.fromChange(document).readText()));
             }
         }

@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.PageText;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -381,7 +383,7 @@ final class OutcomeSalvageTest {
     /** The leader encodes such a put as a delta if it can. */
     private static WriteOperation createPlainPut(String text) {
         WriteOperation.Builder operation = Operations.createPut(KEY, text).toBuilder();
-        operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
+        operation.getPutBuilder().setEditedText(PageText.compressText(text.getBytes(StandardCharsets.UTF_8)));
         return operation.build();
     }
 

@@ -1,5 +1,8 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.PageText;
+import java.nio.charset.StandardCharsets;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.Changes;
@@ -22,13 +25,13 @@ final class RandomOperations {
             "text", "text ", LONG_TEXT, LONG_TEXT + " first", "second " + LONG_TEXT, LONG_TEXT.replace('b', 'x'));
 
     private final SplittableRandom random;
-    private final boolean usesPlainText;
+    private final boolean usesEditedText;
     private long operationCount;
 
-    /** With {@code usesPlainText}, the leader can encode puts as deltas. */
-    RandomOperations(SplittableRandom random, boolean usesPlainText) {
+    /** With {@code usesEditedText}, the leader can encode puts as deltas. */
+    RandomOperations(SplittableRandom random, boolean usesEditedText) {
         this.random = random;
-        this.usesPlainText = usesPlainText;
+        this.usesEditedText = usesEditedText;
     }
 
     static List<ByteString> listDocumentKeys() {
@@ -69,7 +72,7 @@ final class RandomOperations {
                         .setOperationDigest(ByteString.copyFromUtf8("digest" + random.nextInt(2)));
             case 3 -> operation.setIfDeletedVersion(workspace.getDeletedVersion());
             case 4 -> {
-                if (!operation.hasPatch() && !operation.getPut().hasPlainText()) {
+                if (!operation.hasPatch() && !operation.getPut().hasEditedText()) {
                     operation
                             .getRestoreBuilder()
                             .setOverwrite(random.nextBoolean())
@@ -101,8 +104,8 @@ final class RandomOperations {
         }
         String text = TEXTS.get(random.nextInt(TEXTS.size()));
         WriteOperation.Builder put = Operations.createPut(key, text).toBuilder();
-        if (usesPlainText && random.nextBoolean()) {
-            put.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
+        if (usesEditedText && random.nextBoolean()) {
+            put.getPutBuilder().setEditedText(PageText.compressText(text.getBytes(StandardCharsets.UTF_8)));
         }
         if (choice == 3) {
             put.getPutBuilder().setReaders(readers);

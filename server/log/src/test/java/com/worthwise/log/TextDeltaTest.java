@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -255,7 +256,7 @@ final class TextDeltaTest {
 
     private WriteOperation encodePut(String text, CompletableFuture<?> response) {
         WriteOperation.Builder operation = Operations.createPut(KEY, text).toBuilder();
-        operation.getPutBuilder().setPlainText(ByteString.copyFromUtf8(text));
+        operation.getPutBuilder().setEditedText(PageText.compressText(text.getBytes(StandardCharsets.UTF_8)));
         return preparer.prepareWrite(List.of(operation.build()), response)
                 .operations()
                 .getFirst()

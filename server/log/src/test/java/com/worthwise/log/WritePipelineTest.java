@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.TextDeltas;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -317,7 +319,7 @@ final class WritePipelineTest {
     }
 
     private WriteResult writeToReference(WriteOperation operation) {
-        return reference.write(operation.getPut().hasPlainText() ? PageText.compressPut(operation) : operation);
+        return reference.write(TextDeltas.forbidDelta(operation));
     }
 
     /** Like the real group, it decides in a later task of the event loop. */

@@ -67,35 +67,19 @@ public final class PageText {
 
     /** Returns the page for {@code text}. Equal texts give equal pages. */
     public static ByteString compressText(byte[] text) {
-        return compressText(UnsafeByteOperations.unsafeWrap(text));
-    }
-
-    private static ByteString compressText(ByteString text) {
-        int blockCount = Math.ceilDiv(text.size(), BLOCK_BYTES);
+        int blockCount = Math.ceilDiv(text.length, BLOCK_BYTES);
         int blocksStart = Integer.BYTES * (1 + blockCount);
         ThreadState state = THREAD_STATE.get();
         int maxPageBytes = blocksStart + blockCount * MAX_FRAME_BYTES;
         byte[] page = maxPageBytes <= state.frames.length ? state.frames : new byte[maxPageBytes];
-        ByteBuffer header = ByteBuffer.wrap(page).putInt(text.size());
-        state.blockCacheKey = null;
+        ByteBuffer header = ByteBuffer.wrap(page).putInt(text.length);
         int end = blocksStart;
-        for (int start = 0; start < text.size(); start += BLOCK_BYTES) {
-            int length = Math.min(BLOCK_BYTES, text.size() - start);
-            text.substring(start, start + length).copyTo(state.block, 0);
-            end += state.compressor.compressByteArray(page, end, page.length - end, state.block, 0, length);
+        for (int start = 0; start < text.length; start += BLOCK_BYTES) {
+            int length = Math.min(BLOCK_BYTES, text.length - start);
+            end += state.compressor.compressByteArray(page, end, page.length - end, text, start, length);
             header.putInt(end - blocksStart);
         }
         return ByteString.copyFrom(page, 0, end);
-    }
-
-    /** Returns {@code operation} with a page in place of plain text. */
-    public static WriteOperation compressPut(WriteOperation operation) {
-        PutDocument put = operation.getPut();
-        return put.hasPlainText()
-                ? operation.toBuilder()
-                        .setPut(put.toBuilder().setPageText(compressText(put.getPlainText())))
-                        .build()
-                : operation;
     }
 
     public int getTextLength() {
@@ -154,15 +138,20 @@ public final class PageText {
 
     public byte[] readRange(int startByte, int lengthBytes) {
         Objects.checkFromIndexSize(startByte, lengthBytes, textLength);
-        byte[] result = new byte[lengthBytes];
+        ByteBuffer result = ByteBuffer.allocate(lengthBytes);
+        copyRange(startByte, lengthBytes, result);
+        return result.array();
+    }
+
+    /** Appends a range of the text to {@code target}. */
+    void copyRange(int startByte, int lengthBytes, ByteBuffer target) {
         for (int copied = 0; copied < lengthBytes; ) {
             int position = startByte + copied;
             byte[] block = loadBlock(position / BLOCK_BYTES);
             int count = Math.min(lengthBytes - copied, BLOCK_BYTES - position % BLOCK_BYTES);
-            System.arraycopy(block, position % BLOCK_BYTES, result, copied, count);
+            target.put(block, position % BLOCK_BYTES, count);
             copied += count;
         }
-        return result;
     }
 
     private byte[] loadBlock(int blockIndex) {

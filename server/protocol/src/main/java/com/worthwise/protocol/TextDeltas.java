@@ -1,5 +1,8 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.WriteOperation;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.message.Change;
@@ -22,6 +25,14 @@ public final class TextDeltas {
     /** Returns the key of a document's delta, in the table that has its page at {@code documentKey}. */
     public static byte[] createRowKey(byte[] documentKey) {
         return Arrays.copyOf(documentKey, documentKey.length + 1);
+    }
+
+    /** Returns {@code operation} with a new page in place of edited text. */
+    public static WriteOperation forbidDelta(WriteOperation operation) {
+        PutDocument put = operation.getPut();
+        return put.hasEditedText()
+                ? operation.toBuilder().setPut(put.toBuilder().setPageText(put.getEditedText())).build()
+                : operation;
     }
 
     /** Returns the version of the put that wrote the page of {@code document}. */
@@ -52,7 +63,7 @@ public final class TextDeltas {
      * Returns {@code text} as a delta on the base page of the live document {@code previous}, which needs no text.
      * Returns null if a new page is better.
      */
-    public static @Nullable TextDelta encodeText(ByteString text, ChunkList chunks, Change previous) {
+    public static @Nullable TextDelta encodeText(PageText text, ChunkList chunks, Change previous) {
         ChunkList previousChunks = new ChunkList(previous.getHeader().getChunkList());
         int[] previousOffsets = decodeBaseOffsets(previousChunks, previous.hasDelta() ? previous.getDelta() : null);
         Map<ChunkHash, Integer> previousIndexes = HashMap.newHashMap(previousOffsets.length);
@@ -74,18 +85,18 @@ public final class TextDeltas {
                 offsets.putInt(-1);
             }
         }
-        if (copiedBytes == 0 || Math.max(text.size(), baseBytes) - copiedBytes > getMaxChangedBytes(text.size())) {
+        if (copiedBytes == 0 || Math.max(text.getTextLength(), baseBytes) - copiedBytes > getMaxChangedBytes(text.getTextLength())) {
             return null;
         }
-        ByteBuffer literals = ByteBuffer.allocate(text.size() - copiedBytes);
+        ByteBuffer literals = ByteBuffer.allocate(text.getTextLength() - copiedBytes);
         int position = 0;
         for (int index = 0; index < chunks.getChunkCount(); index++) {
             if (offsets.getInt(Integer.BYTES * index) >= 0) {
-                text.substring(position, chunks.getStartByte(index)).copyTo(literals);
+                text.copyRange(position, chunks.getStartByte(index) - position, literals);
                 position = chunks.getStartByte(index) + chunks.getLengthBytes(index);
             }
         }
-        text.substring(position).copyTo(literals);
+        text.copyRange(position, text.getTextLength() - position, literals);
         return TextDelta.newBuilder()
                 .setBaseVersion(getBaseVersion(previous))
                 .setPreviousTextVersion(previous.getTextVersion())

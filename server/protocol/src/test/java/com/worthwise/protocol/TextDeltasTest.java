@@ -96,7 +96,7 @@ class TextDeltasTest {
     private Change putText(Change previous, List<String> paragraphs) {
         byte[] text = joinParagraphs(paragraphs);
         ChunkList chunks = Chunker.splitText(text);
-        TextDelta delta = TextDeltas.encodeText(ByteString.copyFrom(text), chunks, previous);
+        TextDelta delta = TextDeltas.encodeText(new PageText(PageText.compressText(text)), chunks, previous);
         Change.Builder document = Change.newBuilder()
                 .setTextVersion(++version)
                 .setHeader(DocumentHeader.newBuilder().setChunkList(chunks.toBytes()));

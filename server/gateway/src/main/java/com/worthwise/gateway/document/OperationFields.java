@@ -88,7 +88,7 @@ final class OperationFields {
         if (batchElement || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
             put.setPageText(PageText.compressText(utf8));
         } else {
-            put.setPlainText(UnsafeByteOperations.unsafeWrap(utf8));
+            put.setEditedText(PageText.compressText(utf8));
         }
         if (readers != null) {
             put.setReaders(readers);
@@ -190,7 +190,7 @@ final class OperationFields {
     static PutDocument normalizeContent(byte @Nullable [] text, DocumentHeaderOrBuilder header) {
         PutDocument.Builder content = PutDocument.newBuilder();
         if (text != null) {
-            content.setPlainText(ChunkHash.hashText(text, 0, text.length).toBytes());
+            content.setEditedText(ChunkHash.hashText(text, 0, text.length).toBytes());
         }
         return content.setHeader(DocumentHeader.newBuilder()
                         .setTitleBytes(header.getTitleBytes())

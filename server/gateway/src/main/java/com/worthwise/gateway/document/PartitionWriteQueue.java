@@ -287,11 +287,9 @@ final class PartitionWriteQueue {
                 onFailure.accept(
                         write, new RpcException(RpcStatus.UNAVAILABLE, "the workspace has just been reopened"));
             } else if (countResults(results, WriteResult.Outcome.BASE_REPLACED) == results.size()) {
-                context.environment().getWorkerExecutor().execute(() -> {
-                    write.compressTexts();
+                write.forbidDeltas();
                     onFailure.accept(
                             write, new RpcException(RpcStatus.UNAVAILABLE, "a concurrent write replaced the document"));
-                });
             } else if (countResults(results, WriteResult.Outcome.STORE_LAGGING) == results.size()
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
                 deferred.add(write);

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.HeapSizes;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.rpc.RpcException;
@@ -71,9 +71,9 @@ final class PendingWrite {
         return isIdempotent() && !operations.getFirst().hasIfDeletedVersion();
     }
 
-    /** Replaces plain text by a page, which the log applies whatever page it has. */
-    void compressTexts() {
-        operations = operations.stream().map(PageText::compressPut).toList();
+    /** Makes each put a new page, which the log applies whatever page it has. */
+    void forbidDeltas() {
+        operations = operations.stream().map(TextDeltas::forbidDelta).toList();
     }
 
     ByteString getKey() {

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Replaces the plain text of puts by a delta or a compressed page, before they enter the log. Thread-safe. It reads the
+ * Replaces the edited text of puts by a delta or a new page, before they enter the log. Thread-safe. It reads the
  * applied rows without ordering, so the evaluation checks the base of each delta again.
  */
 final class TextEncoder {
@@ -27,13 +27,13 @@ final class TextEncoder {
         this.state = state;
     }
 
-    /** Encodes a put of plain text for the stored {@code row}. {@code response} must complete when its outcome is decided. */
+    /** Encodes a put of edited text for the stored {@code row}. {@code response} must complete when its outcome is decided. */
     WriteOperation encodePut(WriteOperation operation, DocumentRow row, CompletableFuture<?> response) {
         ByteString key = operation.getKey();
         PutDocument put = operation.getPut();
         TextDelta delta = row.hasHeader() && !unappliedPageCounts.containsKey(key) && !state.isTextLost(row)
                 ? TextDeltas.encodeText(
-                        put.getPlainText(),
+                        new PageText(put.getEditedText()),
                         new ChunkList(put.getHeader().getChunkList()),
                         Changes.createDocumentChange(key, row))
                 : null;
@@ -43,6 +43,6 @@ final class TextEncoder {
         unappliedPageCounts.merge(key, 1, Integer::sum);
         response.whenComplete(
                 (_, _) -> unappliedPageCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
-        return PageText.compressPut(operation);
+        return TextDeltas.forbidDelta(operation);
     }
 }

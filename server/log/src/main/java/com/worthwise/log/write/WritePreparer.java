@@ -70,7 +70,7 @@ public final class WritePreparer {
         DocumentRow row = LogTables.decodeDocument(needsRow ? storedRow : ByteString.EMPTY);
         boolean textLost = state.isTextLost(row);
         WriteOperation encoded =
-                operation.getPut().hasPlainText() ? encoder.encodePut(operation, row, response) : operation;
+                operation.getPut().hasEditedText() ? encoder.encodePut(operation, row, response) : operation;
         PutDocument put = encoded.getPut();
         TextStatus textStatus = put.hasPageText() && Changes.hasChunks(row, put)
                 ? new TextStatus(row.getTextVersion(), state.hasText(operation.getKey(), row, put), textLost)

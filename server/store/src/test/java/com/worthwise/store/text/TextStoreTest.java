@@ -1,5 +1,6 @@
 package com.worthwise.store.text;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,7 +191,7 @@ class TextStoreTest {
                 .setTextVersion(latest.getVersion() + 1)
                 .setHeader(DocumentHeader.newBuilder().setChunkList(chunks.toBytes()));
         latest = asDelta
-                ? change.setDelta(TextDeltas.encodeText(ByteString.copyFrom(text), chunks, latest))
+                ? change.setDelta(TextDeltas.encodeText(new PageText(PageText.compressText(text)), chunks, latest))
                         .build()
                 : change.setPageText(PageText.compressText(text)).build();
         return latest;
