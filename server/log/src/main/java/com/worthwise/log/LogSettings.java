@@ -42,7 +42,7 @@ public final class LogSettings {
     public static final Setting<Duration> LINGER = Setting.ofDuration(
             "log.linger",
             "10ms",
-            "Longest time that a write waits for the partition's previous log entry, or for other writes to share its own.");
+            "Longest time that a write waits for the partition's previous log entry, or for other writes to share its own. A partition makes about two entries in this time at most, unless they are full.");
 
     public static final Setting<Long> MAX_QUEUED_BYTES =
             Setting.ofSize("log.max_queued_bytes", "32MiB", "Writes that one partition queues before it answers 429.");

@@ -9,7 +9,7 @@ package com.worthwise.routing;
  * when the consumer has stopped.
  */
 public final class CongestionWindow {
-    private static final long OBSERVATION_MILLIS = 2000;
+    public static final long OBSERVATION_MILLIS = 2000;
     private static final long MIN_WINDOW_COUNT = 128;
 
     private final CounterHistory completed;
@@ -41,6 +41,11 @@ public final class CongestionWindow {
         lastProgressMillis = nowMillis;
     }
 
+    /** Returns the work that was completed in the last {@link #OBSERVATION_MILLIS}. */
+    public long getRecentCount(long nowMillis) {
+        return completed.getValue() - completed.getEarlierValue(nowMillis);
+    }
+
     public boolean isCongested(long nowMillis) {
         return nowMillis < congestedUntilMillis && !hasStopped(nowMillis);
     }
@@ -50,7 +55,7 @@ public final class CongestionWindow {
         if (!isCongested(nowMillis)) {
             return true;
         }
-        long recentCount = completed.getValue() - completed.getEarlierValue(nowMillis);
+        long recentCount = getRecentCount(nowMillis);
         if (waitingCount < Math.max(MIN_WINDOW_COUNT, (double) recentCount * windowMillis / OBSERVATION_MILLIS)) {
             return true;
         }

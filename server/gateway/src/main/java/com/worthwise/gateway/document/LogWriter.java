@@ -36,10 +36,10 @@ public final class LogWriter {
     }
 
     /** Throws the refusal of a put of {@code documentKey} if its partition is overloaded. */
-    void requirePutCapacity(ByteString documentKey) {
+    void requirePutCapacity(ByteString documentKey, boolean lightWorkspace) {
         PartitionRoute route = context.router().findRoute(documentKey);
         if (route != null) {
-            getQueue(route).requirePutCapacity(documentKey);
+            getQueue(route).requirePutCapacity(documentKey, lightWorkspace);
         }
     }
 

@@ -101,9 +101,11 @@ final class PartitionWriteQueue {
     }
 
     /** See {@link PutThrottle#requireCapacity} and {@link DeferredPuts#requireCapacity}. */
-    void requirePutCapacity(ByteString documentKey) {
-        throttle.requireCapacity();
-        deferredPuts.requireCapacity(documentKey);
+    void requirePutCapacity(ByteString documentKey, boolean lightWorkspace) {
+        throttle.requireCapacity(lightWorkspace);
+        if (!lightWorkspace) {
+            deferredPuts.requireCapacity(documentKey);
+        }
     }
 
     synchronized void addWrite(PendingWrite write) {
@@ -239,7 +241,8 @@ final class PartitionWriteQueue {
             if (singleCount == 0) {
                 finishBulkRequest(writes, deferred);
             } else if (failure == null) {
-                deferredPuts.recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList());
+                deferredPuts.recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList())
+.forEach(put -> put.completeWithError(WriteOutcome.createStoreLagError()));
             }
             requestFlush();
         });

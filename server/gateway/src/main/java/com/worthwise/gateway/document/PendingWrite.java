@@ -26,6 +26,7 @@ final class PendingWrite {
     private final List<WriteOutcome> settledOutcomes = new ArrayList<>();
     private int retryCount;
     private long enqueuedMillis;
+    private long firstDeferralMillis = Long.MAX_VALUE;
     private long maxDeletedVersion;
 
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
@@ -104,6 +105,12 @@ final class PendingWrite {
         return nowMillis >= deadlineMillis;
     }
 
+    /** Records a refusal for a lagging store, and returns the time since the first one. */
+    long recordDeferral(long nowMillis) {
+        firstDeferralMillis = Math.min(firstDeferralMillis, nowMillis);
+        return nowMillis - firstDeferralMillis;
+    }
+
     /** Returns the number of earlier retries. */
     int countRetry() {
         return retryCount++;
@@ -141,7 +148,11 @@ final class PendingWrite {
     }
 
     void completeWithFailure(RpcException failure) {
-        WriteOutcome.Failed refusal = new WriteOutcome.Failed(ApiException.fromFailure(failure));
+        completeWithError(ApiException.fromFailure(failure));
+    }
+
+    void completeWithError(ApiException error) {
+        WriteOutcome.Failed refusal = new WriteOutcome.Failed(error);
         operations.forEach(operation -> settledOutcomes.add(qualifyRefusal(operation, refusal)));
         outcomes.complete(settledOutcomes);
     }

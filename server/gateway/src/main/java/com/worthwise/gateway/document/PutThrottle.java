@@ -1,5 +1,7 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.routing.CounterHistory;
+
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.routing.CongestionWindow;
@@ -16,15 +18,23 @@ final class PutThrottle {
 
     private final Clock clock;
     private final CongestionWindow window = new CongestionWindow(0);
+    private final CounterHistory exemptPuts = new CounterHistory(CongestionWindow.OBSERVATION_MILLIS, 0);
     private int unansweredCount;
 
     PutThrottle(Clock clock) {
         this.clock = clock;
     }
 
-    /** Throws if the log is congested. */
-    synchronized void requireCapacity() {
-        if (!window.admitWork(unansweredCount, WINDOW_MILLIS, clock.getMonotonicMillis())) {
+    /** Throws if the log is congested. Light workspaces are exempt until they take half of its rate, because they can be thousands. */
+    synchronized void requireCapacity(boolean lightWorkspace) {
+        long nowMillis = clock.getMonotonicMillis();
+        if (window.admitWork(unansweredCount, WINDOW_MILLIS, nowMillis)) {
+            return;
+        }
+        long recentExemptCount = exemptPuts.getValue() - exemptPuts.getEarlierValue(nowMillis);
+        if (lightWorkspace && 2 * recentExemptCount < window.getRecentCount(nowMillis)) {
+            exemptPuts.recordValue(exemptPuts.getValue() + 1, nowMillis);
+        } else {
             throw new ApiException(
                     ErrorCode.OVERLOADED,
                     "the workspace's log partition is overloaded: unanswered_write_count=" + unansweredCount);

@@ -35,9 +35,7 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
         ByteString key = request.createDocumentKey();
-        if (!request.getAdmission().isLightWorkspace()) {
-            writer.requirePutCapacity(key);
-        }
+        writer.requirePutCapacity(key, request.getAdmission().isLightWorkspace());
         WriteOperation operation = parseFields(request).buildPut(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         return writer.writeOperation(operation)

@@ -1,5 +1,7 @@
 package com.worthwise.log.write;
 
+import com.worthwise.runtime.Clock;
+
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -7,20 +9,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the prepared requests of a partition become an entry. They wait for the previous entry and for the requests that workers
  * are still preparing, but at most for the linger. So an idle partition adds no delay, and entries grow with the commit time.
- * Thread-safe.
+ * A token bucket allows two entries for each linger, in case the requests of a round do not arrive together. Thread-safe.
  */
 final class EntryTrigger {
     private final EventLoop loop;
+    private final Clock clock;
     private final WriteQueue queue;
     private final Duration linger;
     private final Runnable proposeEntries;
     private EventLoop.@Nullable ScheduledTask lingerTask;
     private boolean lingerExpired;
     private int unappliedEntryCount;
+    /** The time from which the bucket has a token. */
+    private long nextEntryNanos;
 
     /** {@code proposeEntries} runs on {@code loop}, and must propose entries while {@link #isEntryDue} and nothing else blocks it. */
-    EntryTrigger(EventLoop loop, WriteQueue queue, Duration linger, Runnable proposeEntries) {
+    EntryTrigger(EventLoop loop, Clock clock, WriteQueue queue, Duration linger, Runnable proposeEntries) {
         this.loop = loop;
+        this.clock = clock;
+        nextEntryNanos = clock.getMonotonicNanos() - linger.toNanos();
         this.queue = queue;
         this.linger = linger;
         this.proposeEntries = proposeEntries;
@@ -43,11 +50,12 @@ final class EntryTrigger {
             }
             return false;
         }
-        if (lingerExpired || queue.hasFullEntry() || (unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
+        long tokenWaitNanos = nextEntryNanos - clock.getMonotonicNanos();
+        if (lingerExpired || queue.hasFullEntry() || (tokenWaitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
             return true;
         }
         if (lingerTask == null) {
-            lingerTask = loop.schedule(linger, this::expireLinger);
+            lingerTask = loop.schedule(tokenWaitNanos > 0 ? Duration.ofNanos(tokenWaitNanos) : linger, this::expireLinger);
         }
         return false;
     }
@@ -58,6 +66,9 @@ final class EntryTrigger {
 
     synchronized void recordProposedEntry() {
         unappliedEntryCount++;
+        long nowNanos = clock.getMonotonicNanos();
+        long spacingNanos = linger.toNanos() / 2;
+        nextEntryNanos = Math.clamp(nextEntryNanos, nowNanos - spacingNanos, nowNanos) + spacingNanos;
     }
 
     synchronized void recordFinishedEntry() {

@@ -89,7 +89,7 @@ public final class LeaderWriter {
         preparer = new WritePreparer(state, context.memory());
         overlay = new RowOverlay(state);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
-        trigger = new EntryTrigger(group.getEventLoop(), queue, context.limits().linger(), this::proposeQueuedWrites);
+        trigger = new EntryTrigger(group.getEventLoop(), clock, queue, context.limits().linger(), this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);

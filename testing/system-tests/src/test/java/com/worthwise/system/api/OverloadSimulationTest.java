@@ -1,5 +1,8 @@
 package com.worthwise.system.api;
 
+import java.util.Comparator;
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -36,6 +39,8 @@ class OverloadSimulationTest {
     private int pageCount;
     private long logBusyUntilNanos;
 
+    private record TimedReply(int status, long elapsedMillis) {}
+
     /** The responses to an interval of traffic. */
     private record Traffic(List<CompletableFuture<Reply>> puts, List<CompletableFuture<Reply>> updates) {}
 
@@ -62,6 +67,31 @@ class OverloadSimulationTest {
         sendTraffic(2 * CAPACITY_PER_SECOND, 12);
 
         assertThat(puts.stream().filter(put -> !put.isDone()).count()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "log"})
+    void overloadFromManyWorkspacesIsRefusedQuickly(String slowStage) {
+        limitTextStore();
+        if (slowStage.equals("log")) {
+            limitLog(WriteRequest.class, request -> request.getOperationsCount() * OPERATION_NANOS);
+        }
+        sendPutsOfManyWorkspaces(20);
+        List<CompletableFuture<TimedReply>> puts = sendPutsOfManyWorkspaces(5);
+        sendPutsOfManyWorkspaces(10);
+
+        Map<Integer, List<Long>> millisByStatus = puts.stream()
+                .map(CompletableFuture::resultNow)
+                .sorted(Comparator.comparingLong(TimedReply::elapsedMillis))
+                .collect(Collectors.groupingBy(
+                        TimedReply::status, Collectors.mapping(TimedReply::elapsedMillis, Collectors.toList())));
+        assertThat(millisByStatus).containsOnlyKeys(200, 429);
+        List<Long> ackMillis = millisByStatus.getOrDefault(200, List.of());
+        List<Long> refusalMillis = millisByStatus.getOrDefault(429, List.of());
+        assertThat(ackMillis.size() / 5).isBetween(CAPACITY_PER_SECOND * 7 / 10, CAPACITY_PER_SECOND * 5 / 4);
+        assertThat(ackMillis.get(ackMillis.size() / 2)).isLessThan(1000);
+        assertThat(refusalMillis.get(refusalMillis.size() * 9 / 10)).isLessThan(100);
+assertThat(refusalMillis.getLast()).isLessThan(5000);
     }
 
     @Test
@@ -308,6 +338,21 @@ class OverloadSimulationTest {
         }
         allPuts.addAll(traffic.puts());
         return traffic;
+    }
+
+    /** Sends three times the capacity. A tenth goes to one workspace, and the rest to thousands. */
+    private List<CompletableFuture<TimedReply>> sendPutsOfManyWorkspaces(int seconds) {
+        List<CompletableFuture<TimedReply>> puts = new ArrayList<>();
+        while (puts.size() < seconds * 3 * CAPACITY_PER_SECOND) {
+            int workspaceIndex = pageCount % 10 == 0 ? 0 : pageCount % 5000;
+            String path = new TestWorkspace(api.client, "workspace-" + workspaceIndex).getDocumentPath("page-" + pageCount++);
+            long startMillis = api.getNowMillis();
+            puts.add(api.client
+                    .startRequest("PUT", path, "{'text': 'apple'}")
+                    .thenApply(reply -> new TimedReply(reply.status(), api.getNowMillis() - startMillis)));
+            api.simulation.runFor(Duration.ofSeconds(1).dividedBy(3 * CAPACITY_PER_SECOND));
+        }
+        return puts;
     }
 
     private void assertSteadyOverload(Traffic traffic, int seconds) {
