@@ -5,8 +5,10 @@ package com.worthwise.gateway.document;
  * share the nodes that an import can saturate. Thread-safe.
  */
 final class AckLatency {
-    /** Half of the limit for the 99th percentile. */
-    private static final double MAX_MEAN_MILLIS = 125;
+    /** The limit for the 99th percentile. */
+    static final long MAX_LATENCY_MILLIS = 250;
+
+    private static final double MAX_MEAN_MILLIS = MAX_LATENCY_MILLIS / 2.0;
 
     private static final double SAMPLE_WEIGHT = 0.125;
     private static final long LIFETIME_MILLIS = 1000;

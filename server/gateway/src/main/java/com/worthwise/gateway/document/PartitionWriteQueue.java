@@ -67,6 +67,9 @@ final class PartitionWriteQueue {
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
+    /** The first write of each unanswered request with single writes, oldest first. */
+    private final Deque<PendingWrite> unansweredSingleWrites = new ArrayDeque<>();
+
     private final BulkQueue bulkWrites = new BulkQueue();
 
     /** The highest version that the partition is known to have assigned. */
@@ -198,6 +201,8 @@ final class PartitionWriteQueue {
             inFlightRequestCount++;
             if (bulk) {
                 bulkWrites.startRequest();
+            } else {
+                unansweredSingleWrites.add(writes.getFirst());
             }
         }
         return writes;
@@ -220,6 +225,7 @@ final class PartitionWriteQueue {
             flusher.recordFinishedRequest();
             synchronized (this) {
                 inFlightRequestCount--;
+                unansweredSingleWrites.remove(writes.getFirst());
                 holding &= failure != null;
             }
             List<PendingWrite> deferred;
@@ -318,9 +324,17 @@ final class PartitionWriteQueue {
     private synchronized void finishBulkRequest(List<PendingWrite> writes, List<PendingWrite> deferred) {
         queuedBytes += sumBytes(deferred);
         boolean overdue = writes.getFirst().isExpired(getNowMillis() + timeout.toMillis() / 2);
-        if (bulkWrites.finishRequest(sumBytes(writes), deferred, ackLatency.isHigh(getNowMillis()), overdue)) {
+        if (bulkWrites.finishRequest(sumBytes(writes), deferred, areSingleWritesSlow(), overdue)) {
             timer.schedule(DeferredPuts.DEFERRAL, this::resumeBulkWrites);
         }
+    }
+
+    /** The mean alone reacts only after several answers, and each answer to an import before that would double its window. */
+    private synchronized boolean areSingleWritesSlow() {
+        long nowMillis = getNowMillis();
+        PendingWrite oldest = unansweredSingleWrites.isEmpty() ? singleWrites.peek() : unansweredSingleWrites.peek();
+        return ackLatency.isHigh(nowMillis)
+                || (oldest != null && nowMillis - oldest.getEnqueuedMillis() > AckLatency.MAX_LATENCY_MILLIS);
     }
 
     private void resumeBulkWrites() {

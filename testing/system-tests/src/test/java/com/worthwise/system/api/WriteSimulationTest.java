@@ -272,11 +272,11 @@ class WriteSimulationTest {
 
     @Test
     void overloadRefusesPutsBeforeWritingAndAdmitsDeletesAndPatches() {
-        // The put finds the leader. The deletes are unanswered during the burst, and have used the interval's flush.
+        // The put finds the leader. The delete is unanswered when the burst starts, so the burst waits for a round.
         workspace.putText("page", "first");
         double initialBatchCount = api.readCounter("write.batches");
-        IntStream.range(0, 2).forEach(_ -> api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), ""));
-        waitForBatchCount(initialBatchCount + 2);
+        api.client.startRequest("DELETE", workspace.getDocumentPath("absent"), "");
+        waitForBatchCount(initialBatchCount + 1);
         double batchCountBefore = api.readCounter("write.batches");
         List<CompletableFuture<Reply>> puts = IntStream.range(0, 60)
                 .mapToObj(index -> startPut("d" + index, "{'text': 'a'}"))
