@@ -1,10 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.PageText;
-
-import com.worthwise.runtime.Clock;
-
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.log.evaluation.WriteTransaction;
@@ -15,10 +10,12 @@ import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.runtime.ClassPreloader;
+import com.worthwise.runtime.Clock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,7 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.PageText;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +10,7 @@ import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WriteOperation;

@@ -1,15 +1,14 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.PageText;
-import java.nio.charset.StandardCharsets;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.state.Changes;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package com.worthwise.log;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,11 +12,11 @@ import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PageText;
-import com.worthwise.runtime.SystemClock;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.runtime.SystemClock;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.TextDeltas;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,7 +11,7 @@ import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;

@@ -1,12 +1,11 @@
 package com.worthwise.protocol;
 
-import com.worthwise.protocol.message.PutDocument;
-import com.worthwise.protocol.message.WriteOperation;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.TextDelta;
+import com.worthwise.protocol.message.WriteOperation;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +30,9 @@ public final class TextDeltas {
     public static WriteOperation forbidDelta(WriteOperation operation) {
         PutDocument put = operation.getPut();
         return put.hasEditedText()
-                ? operation.toBuilder().setPut(put.toBuilder().setPageText(put.getEditedText())).build()
+                ? operation.toBuilder()
+                        .setPut(put.toBuilder().setPageText(put.getEditedText()))
+                        .build()
                 : operation;
     }
 
@@ -85,7 +86,8 @@ public final class TextDeltas {
                 offsets.putInt(-1);
             }
         }
-        if (copiedBytes == 0 || Math.max(text.getTextLength(), baseBytes) - copiedBytes > getMaxChangedBytes(text.getTextLength())) {
+        if (copiedBytes == 0
+                || Math.max(text.getTextLength(), baseBytes) - copiedBytes > getMaxChangedBytes(text.getTextLength())) {
             return null;
         }
         ByteBuffer literals = ByteBuffer.allocate(text.getTextLength() - copiedBytes);

@@ -2,7 +2,6 @@ package com.worthwise.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.TextDelta;

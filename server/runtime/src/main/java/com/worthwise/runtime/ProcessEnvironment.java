@@ -1,7 +1,5 @@
 package com.worthwise.runtime;
 
-import java.util.function.Consumer;
-
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
@@ -28,6 +26,7 @@ import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;

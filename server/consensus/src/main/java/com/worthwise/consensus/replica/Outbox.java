@@ -1,10 +1,9 @@
 package com.worthwise.consensus.replica;
 
-import com.worthwise.runtime.EventLoop;
-
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftBatch;
 import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
@@ -70,10 +69,8 @@ public final class Outbox {
             batch = new PendingBatch();
             batchesByAddress.put(address, batch);
             timer.schedule(
-                            BATCH_DELAY,
-                            () -> environment
-                                    .getTransport()
-                                    .send(address, ConsensusMethods.RAFT_BATCH, takeBatch(address)));
+                    BATCH_DELAY,
+                    () -> environment.getTransport().send(address, ConsensusMethods.RAFT_BATCH, takeBatch(address)));
         }
         batch.envelopes.addEnvelopes(envelope);
         batch.sizeBytes += envelope.getSerializedSize();

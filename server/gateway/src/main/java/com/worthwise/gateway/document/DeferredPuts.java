@@ -51,7 +51,9 @@ final class DeferredPuts {
 
     /** Throws if a store of {@code documentKey} lags, the queue is full, and its workspace has at least an average share. */
     synchronized void requireCapacity(ByteString documentKey) {
-        if (isFull() && hasAverageShare(documentKey) && laggingRanges.stream().anyMatch(range -> KeyRanges.containsKey(range, documentKey))) {
+        if (isFull()
+                && hasAverageShare(documentKey)
+                && laggingRanges.stream().anyMatch(range -> KeyRanges.containsKey(range, documentKey))) {
             throw WriteOutcome.createStoreLagError();
         }
     }
@@ -60,7 +62,8 @@ final class DeferredPuts {
      * Records an answer of the leader that completed {@code completedCount} single writes, and queues its {@code refused} puts. Returns
      * those that must get 429 instead.
      */
-    synchronized List<PendingWrite> recordAnswer(int completedCount, List<PendingWrite> refused, List<KeyRange> newLaggingRanges) {
+    synchronized List<PendingWrite> recordAnswer(
+            int completedCount, List<PendingWrite> refused, List<KeyRange> newLaggingRanges) {
         completed.recordValue(completed.getValue() + completedCount, getNowMillis());
         if (refused.isEmpty()) {
             return List.of();
@@ -72,12 +75,14 @@ final class DeferredPuts {
         long nowMillis = getNowMillis();
         List<PendingWrite> overflow = new ArrayList<>();
         for (PendingWrite put : refused) {
-            boolean overdue = put.recordDeferral(nowMillis) >= MAX_OVERLOAD_WAIT_MILLIS && lastFullMillis > nowMillis - MAX_OVERLOAD_WAIT_MILLIS;
+            boolean overdue = put.recordDeferral(nowMillis) >= MAX_OVERLOAD_WAIT_MILLIS
+                    && lastFullMillis > nowMillis - MAX_OVERLOAD_WAIT_MILLIS;
             if ((isFull() || overdue) && hasAverageShare(put.getKey())) {
                 shedding |= overdue;
                 overflow.add(put);
             } else {
-                // A put expires only in the answer to an attempt, so each must get its turn while new ones keep arriving.
+                // A put expires only in the answer to an attempt, so each must get its turn while new ones keep
+                // arriving.
                 puts.addLast(put);
             }
         }
@@ -92,8 +97,9 @@ final class DeferredPuts {
         shedding &= lastFullMillis > nowMillis - MAX_OVERLOAD_WAIT_MILLIS;
         long recentCount = completed.getValue() - completed.getEarlierValue(nowMillis);
         // A short queue could not tell the workspace that causes the overload from the others.
-boolean dispersed = puts.getSize() < 2 * puts.getWorkspaceCount();
-boolean full = (shedding && dispersed) || puts.getSize() >= Math.clamp(recentCount / 2, MIN_CAPACITY, MAX_CAPACITY);
+        boolean dispersed = puts.getSize() < 2 * puts.getWorkspaceCount();
+        boolean full =
+                (shedding && dispersed) || puts.getSize() >= Math.clamp(recentCount / 2, MIN_CAPACITY, MAX_CAPACITY);
         if (full) {
             lastFullMillis = nowMillis;
         }
@@ -102,7 +108,8 @@ boolean full = (shedding && dispersed) || puts.getSize() >= Math.clamp(recentCou
 
     /** The share includes a new put, and the average is rounded down, so it also holds if thousands of workspaces have one put each. */
     private boolean hasAverageShare(ByteString documentKey) {
-        return puts.countElements(Keys.getWorkspaceKey(documentKey)) + 1 >= puts.getSize() / Math.max(1, puts.getWorkspaceCount());
+        return puts.countElements(Keys.getWorkspaceKey(documentKey)) + 1
+                >= puts.getSize() / Math.max(1, puts.getWorkspaceCount());
     }
 
     private void scheduleRound() {

@@ -247,8 +247,9 @@ final class PartitionWriteQueue {
             if (singleCount == 0) {
                 finishBulkRequest(writes, deferred);
             } else if (failure == null) {
-                deferredPuts.recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList())
-.forEach(put -> put.completeWithError(WriteOutcome.createStoreLagError()));
+                deferredPuts
+                        .recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList())
+                        .forEach(put -> put.completeWithError(WriteOutcome.createStoreLagError()));
             }
             requestFlush();
         });
@@ -297,8 +298,8 @@ final class PartitionWriteQueue {
                         write, new RpcException(RpcStatus.UNAVAILABLE, "the workspace has just been reopened"));
             } else if (countResults(results, WriteResult.Outcome.BASE_REPLACED) == results.size()) {
                 write.forbidDeltas();
-                    onFailure.accept(
-                            write, new RpcException(RpcStatus.UNAVAILABLE, "a concurrent write replaced the document"));
+                onFailure.accept(
+                        write, new RpcException(RpcStatus.UNAVAILABLE, "a concurrent write replaced the document"));
             } else if (countResults(results, WriteResult.Outcome.STORE_LAGGING) == results.size()
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {
                 deferred.add(write);

@@ -1,10 +1,9 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.routing.CounterHistory;
-
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.routing.CongestionWindow;
+import com.worthwise.routing.CounterHistory;
 import com.worthwise.runtime.Clock;
 
 /**

@@ -1,7 +1,6 @@
 package com.worthwise.log.write;
 
 import com.worthwise.runtime.Clock;
-
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +50,14 @@ final class EntryTrigger {
             return false;
         }
         long tokenWaitNanos = nextEntryNanos - clock.getMonotonicNanos();
-        if (lingerExpired || queue.hasFullEntry() || (tokenWaitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
+        if (lingerExpired
+                || queue.hasFullEntry()
+                || (tokenWaitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
             return true;
         }
         if (lingerTask == null) {
-            lingerTask = loop.schedule(tokenWaitNanos > 0 ? Duration.ofNanos(tokenWaitNanos) : linger, this::expireLinger);
+            lingerTask =
+                    loop.schedule(tokenWaitNanos > 0 ? Duration.ofNanos(tokenWaitNanos) : linger, this::expireLinger);
         }
         return false;
     }

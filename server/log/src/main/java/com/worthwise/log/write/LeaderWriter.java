@@ -89,7 +89,8 @@ public final class LeaderWriter {
         preparer = new WritePreparer(state, context.memory());
         overlay = new RowOverlay(state);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
-        trigger = new EntryTrigger(group.getEventLoop(), clock, queue, context.limits().linger(), this::proposeQueuedWrites);
+        trigger = new EntryTrigger(
+                group.getEventLoop(), clock, queue, context.limits().linger(), this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);
@@ -213,7 +214,8 @@ public final class LeaderWriter {
 
     private void prepareAndQueueWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
         try {
-            queue.addWrite(preparer.prepareWrite(request.getOperationsList(), response), response, clock.getMonotonicMillis());
+            queue.addWrite(
+                    preparer.prepareWrite(request.getOperationsList(), response), response, clock.getMonotonicMillis());
         } catch (DiskException e) {
             response.completeExceptionally(
                     new RpcException(RpcStatus.UNAVAILABLE, "cannot read the rows of a write: " + e.getMessage()));

@@ -253,7 +253,8 @@ public final class NettyTransport implements Transport {
             return localSearchCalls.trackCall(dispatchLocally(method, request), timeout);
         }
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = NetworkThreads.chooseLoop(RpcMethod.isCommitStep(method.id()) ? threads.getCommitGroup() : threads.getGroup());
+        EventLoop loop = NetworkThreads.chooseLoop(
+                RpcMethod.isCommitStep(method.id()) ? threads.getCommitGroup() : threads.getGroup());
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
                     () -> result.completeExceptionally(createLocalTimeout(timeout)),

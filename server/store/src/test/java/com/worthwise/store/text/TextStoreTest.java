@@ -1,6 +1,5 @@
 package com.worthwise.store.text;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,8 +1,5 @@
 package com.worthwise.system.api;
 
-import java.util.Comparator;
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -12,6 +9,7 @@ import com.worthwise.protocol.message.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -19,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +90,7 @@ class OverloadSimulationTest {
         assertThat(ackMillis.size() / 5).isBetween(CAPACITY_PER_SECOND * 7 / 10, CAPACITY_PER_SECOND * 5 / 4);
         assertThat(ackMillis.get(ackMillis.size() / 2)).isLessThan(1000);
         assertThat(refusalMillis.get(refusalMillis.size() * 9 / 10)).isLessThan(100);
-assertThat(refusalMillis.getLast()).isLessThan(5000);
+        assertThat(refusalMillis.getLast()).isLessThan(5000);
     }
 
     @Test
@@ -345,7 +344,8 @@ assertThat(refusalMillis.getLast()).isLessThan(5000);
         List<CompletableFuture<TimedReply>> puts = new ArrayList<>();
         while (puts.size() < seconds * 3 * CAPACITY_PER_SECOND) {
             int workspaceIndex = pageCount % 10 == 0 ? 0 : pageCount % 5000;
-            String path = new TestWorkspace(api.client, "workspace-" + workspaceIndex).getDocumentPath("page-" + pageCount++);
+            String path =
+                    new TestWorkspace(api.client, "workspace-" + workspaceIndex).getDocumentPath("page-" + pageCount++);
             long startMillis = api.getNowMillis();
             puts.add(api.client
                     .startRequest("PUT", path, "{'text': 'apple'}")
