@@ -127,8 +127,10 @@ export type Condition =
 export type SearchMode = "vector" | "keyword" | "hybrid";
 
 export type SearchRequest = (
-  | { query: string; vector?: never; mode?: SearchMode }
-  | { vector: number[]; query?: never; mode?: "vector" }
+  | { query: string; vector?: never; mode?: SearchMode; phrases?: never }
+  | { query: string; vector?: never; mode: "keyword" | "hybrid"; phrases?: string[] }
+  | { query: string; vector: number[]; mode: "hybrid"; phrases?: string[] }
+  | { vector: number[]; query?: never; mode?: "vector"; phrases?: never }
 ) & {
   top_k?: number;
   max_hits_per_document?: number;

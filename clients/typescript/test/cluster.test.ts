@@ -29,6 +29,7 @@ test("writes, searches, patches and deletes a document", async () => {
     ...request,
     query: "coffee",
     mode: "keyword",
+    phrases: ["Coffee"],
     max_hits_per_document: 1,
     min_version: patch.version,
   });

@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
 public interface DocumentList {
     /** Returns the hash of the document ID in {@code key}, which starts with a document key. */
     static long getDocumentHash(ByteString key) {
-        return key.substring(Keys.getWorkspaceKey(key).size())
-                .asReadOnlyByteBuffer()
-                .getLong();
+        return Keys.getDocumentHash(key);
     }
 
     static int getChunkTag(ChunkHash hash) {
-        return (int) (hash.high() >>> Integer.SIZE);
+        return hash.getTag();
     }
 
     int getDocumentCount();

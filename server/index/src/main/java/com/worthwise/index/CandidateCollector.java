@@ -137,16 +137,25 @@ final class CandidateCollector {
         int[] documentIds = new int[accepted.size()];
         int[] chunkTags = new int[documentIds.length];
         float[] upperBounds = new float[documentIds.length];
+        float[] estimatedScores = new float[documentIds.length];
         for (int rank = 0; rank < documentIds.length; rank++) {
             Candidate candidate = accepted.get(rank);
             documentIds[rank] = candidate.getDocumentId();
             chunkTags[rank] = candidate.getChunkTag();
             upperBounds[rank] = candidate.upperBound;
+            estimatedScores[rank] = candidate.estimate;
         }
         // Until it has resultCount entries, a search skips no band and drops no entry.
         boolean complete = documentIds.length < resultCount;
         return new Shortlist(
-                documentIds, chunkTags, upperBounds, expectedMinScore, complete, scannedCount, promisingCount);
+                documentIds,
+                chunkTags,
+                upperBounds,
+                estimatedScores,
+                expectedMinScore,
+                complete,
+                scannedCount,
+                promisingCount);
     }
 
     private static void refineCandidates(List<Candidate> candidates, TopScores estimates, TopScores lowerBounds) {

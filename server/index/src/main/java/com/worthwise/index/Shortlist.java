@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.util.Arrays;
+
 /**
  * The entries whose full codes a search may have to score, in descending order of the scores that they may have. The
  * caller scores them in the batches that {@link #findBatchEnd} gives.
@@ -13,6 +15,7 @@ public record Shortlist(
         int[] documentIds,
         int[] chunkTags,
         float[] upperBounds,
+        float[] estimates,
         float expectedMinScore,
         boolean complete,
         int scannedCount,
@@ -34,6 +37,15 @@ public record Shortlist(
             end++;
         }
         return end;
+    }
+
+    /** Returns this list for a caller that needs the scores of only the best {@code resultCount}. */
+    public Shortlist limitResults(int resultCount) {
+        float[] sorted = estimates.clone();
+        Arrays.sort(sorted);
+        float minScore = sorted.length < resultCount ? expectedMinScore : sorted[sorted.length - resultCount];
+        return new Shortlist(
+                documentIds, chunkTags, upperBounds, estimates, minScore, complete, scannedCount, promisingCount);
     }
 
     /** Estimates the full codes that this search for {@code resultCount} results scores with {@code residualPlaneCount}. */

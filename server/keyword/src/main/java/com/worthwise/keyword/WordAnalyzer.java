@@ -36,7 +36,7 @@ final class WordAnalyzer extends Analyzer {
 
     private static final Pattern CJK_RUN = Pattern.compile(SpellingVariants.CJK_CHARACTER + "+");
     /** Variation selectors and skin tones. */
-    private static final Pattern GLYPH_MODIFIER =
+    static final Pattern GLYPH_MODIFIER =
             Pattern.compile("[\\x{FE00}-\\x{FE0F}\\x{E0100}-\\x{E01EF}\\p{IsEmoji_Modifier}]");
 
     private static final Pattern LEGAL_SYMBOL = Pattern.compile("[™℠®©]");

@@ -28,6 +28,11 @@ public record ChunkHash(long high, long low) {
         return new ChunkHash(buffer.getLong(), buffer.getLong());
     }
 
+    /** Returns the bits that, with {@link Keys#getDocumentHash}, make the handle of a chunk. */
+    public int getTag() {
+        return (int) (high >>> Integer.SIZE);
+    }
+
     public ByteString toBytes() {
         return UnsafeByteOperations.unsafeWrap(
                 ByteBuffer.allocate(BYTES).putLong(high).putLong(low).array());

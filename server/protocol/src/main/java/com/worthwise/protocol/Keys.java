@@ -59,6 +59,11 @@ public final class Keys {
         return key.substring(0, Math.min(key.size(), getSegmentEnd(key, 0) + HASH_BYTES));
     }
 
+    /** Returns the hash of the document ID in {@code key}, which starts with a document key. */
+    public static long getDocumentHash(ByteString key) {
+        return key.substring(getWorkspaceKey(key).size()).asReadOnlyByteBuffer().getLong();
+    }
+
     public static String getWorkspaceId(ByteString key) {
         return key.substring(SEGMENT_HEADER_BYTES, getSegmentEnd(key, 0)).toStringUtf8();
     }

@@ -199,7 +199,7 @@ public final class JsonInput {
         return readStrings(name, maxCount, MAX_PRINCIPAL_BYTES);
     }
 
-    private List<String> readStrings(String name, int maxCount, int maxElementBytes) throws IOException {
+    public List<String> readStrings(String name, int maxCount, int maxElementBytes) throws IOException {
         enterList(name);
         String elementName = "an element of " + name;
         List<String> values = new ArrayList<>();

@@ -3,7 +3,6 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Role;
-import com.worthwise.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ranking of a hybrid search: a weighted mean of a chunk's scaled vector and keyword scores.
@@ -21,10 +21,12 @@ import java.util.concurrent.CompletableFuture;
  * <p>Both kinds of score end at 1 for a perfect match. Each is scaled so that 1 stays 1, and its baseline, the assumed score of a
  * chunk outside its first candidates, becomes 0. A ranking therefore decides only as far as its best chunks stand out from its
  * others. Candidates of later rounds are scaled from the lowest of the first round, and so follow those.
+ *
+ * <p>Only the requested count of vectors can be hits of the first round by themselves, so the further ones are {@link VectorEstimates}.
  */
 final class FusedRanking implements Ranking {
     /** The candidates of each source beyond the requested count. They set its baseline. */
-    private static final int EXTRA_CANDIDATE_COUNT = 30;
+    static final int EXTRA_CANDIDATE_COUNT = 30;
 
     /** A source learns of full documents only between rounds. */
     private static final int MAX_ROUND_SIZE = 4096;
@@ -32,13 +34,23 @@ final class FusedRanking implements Ranking {
     /** The weight of keywords relative to vectors is 1 plus this, divided by the query's words. Short queries name things. */
     private static final float SHORT_QUERY_WEIGHT = 6;
 
+    private static final float MAX_CUTOFF_SCORE = 0.99f;
+
     /** For scripts without spaces. */
     private static final int IDEOGRAPHS_PER_WORD = 2;
 
+    private final Source vectors;
+    private final Source keywords;
     private final List<Source> sources;
+    private final @Nullable VectorEstimates estimates;
+    /** True if the keyword ranking has every chunk that can be a hit, as for phrases. */
+    private final boolean keywordsListAllHits;
+
     private final Set<ChunkKey> fusedChunks = new HashSet<>();
     private final Deque<Candidate> unusedCandidates = new ArrayDeque<>();
     private int roundSize;
+    /** The scaled keyword candidates that wait for the first round's estimated vectors to be read, or null after that. */
+    private @Nullable List<Candidate> firstKeywordCandidates;
 
     private static final class Source {
         final ShardRanking ranking;
@@ -53,18 +65,30 @@ final class FusedRanking implements Ranking {
         }
     }
 
-    FusedRanking(ShardRanking vectors, ShardRanking keywords, String query) {
+    /** {@code estimates} is that of the scanner of {@code vectorRanking}. */
+    FusedRanking(
+            ShardRanking vectorRanking,
+            @Nullable VectorEstimates estimates,
+            ShardRanking keywordRanking,
+            boolean keywordsListAllHits,
+            String query) {
         float vectorWeight = 1 / (2 + SHORT_QUERY_WEIGHT / countWords(query));
-        sources = List.of(new Source(vectors, vectorWeight), new Source(keywords, 1 - vectorWeight));
+        vectors = new Source(vectorRanking, vectorWeight);
+        keywords = new Source(keywordRanking, 1 - vectorWeight);
+        sources = List.of(vectors, keywords);
+        this.estimates = estimates;
+        this.keywordsListAllHits = keywordsListAllHits;
     }
 
     @Override
     public CompletableFuture<?> start(int count) {
         roundSize = count + EXTRA_CANDIDATE_COUNT;
         return CompletableFuture.allOf(
-                        sources.getFirst().ranking.start(roundSize),
-                        sources.getLast().ranking.start(roundSize))
-                .thenCompose(_ -> refill());
+                        vectors.ranking.start(estimates == null ? roundSize : count), keywords.ranking.start(roundSize))
+                .thenCompose(_ -> estimates == null || !estimates.hasEstimates()
+                        ? readRound()
+                        : readScaledCandidates(keywords, roundSize)
+                                .thenAccept(candidates -> fuseWithEstimates(candidates, estimates)));
     }
 
     @Override
@@ -78,13 +102,13 @@ final class FusedRanking implements Ranking {
 
     @Override
     public CompletableFuture<?> refill() {
-        int count = roundSize;
-        roundSize = Math.min(2 * roundSize, MAX_ROUND_SIZE);
-        return Futures.collectResults(sources.stream()
-                        .map(source -> readCandidates(source.ranking, count, new ArrayList<>())
-                                .thenApply(candidates -> scaleScores(source, candidates)))
-                        .toList())
-                .thenAccept(this::fuseCandidates);
+        List<Candidate> keywordCandidates = firstKeywordCandidates;
+        if (keywordCandidates == null) {
+            return readRound();
+        }
+        firstKeywordCandidates = null;
+        return readScaledCandidates(vectors, Math.max(1, startNextRound() - vectors.takenChunks.size()))
+                .thenAccept(candidates -> fuseCandidates(candidates, keywordCandidates, Float.NEGATIVE_INFINITY));
     }
 
     @Override
@@ -98,7 +122,10 @@ final class FusedRanking implements Ranking {
 
     @Override
     public boolean isExhausted() {
-        return unusedCandidates.isEmpty() && sources.stream().allMatch(source -> source.ranking.isExhausted());
+        return unusedCandidates.isEmpty()
+                && firstKeywordCandidates == null
+                && keywords.ranking.isExhausted()
+                && (keywordsListAllHits || vectors.ranking.isExhausted());
     }
 
     @Override
@@ -118,6 +145,57 @@ final class FusedRanking implements Ranking {
         return sources.stream().map(source -> source.ranking).toList();
     }
 
+    /** Returns the size of the round. */
+    private int startNextRound() {
+        int count = roundSize;
+        roundSize = Math.min(2 * roundSize, MAX_ROUND_SIZE);
+        return count;
+    }
+
+    private CompletableFuture<Void> readRound() {
+        int count = startNextRound();
+        return readScaledCandidates(vectors, count)
+                .thenAcceptBoth(
+                        readScaledCandidates(keywords, count),
+                        (left, right) -> fuseCandidates(left, right, Float.NEGATIVE_INFINITY));
+    }
+
+    private void fuseWithEstimates(List<Candidate> keywordCandidates, VectorEstimates knownScores) {
+        float lowestScore = knownScores.findCutoffScore(roundSize);
+        vectors.cutoffScore = Math.min(lowestScore, MAX_CUTOFF_SCORE);
+        List<Candidate> vectorCandidates = scaleScores(vectors, vectors.ranking.takeCandidates(roundSize));
+        float minScore = Float.NEGATIVE_INFINITY;
+        boolean complete = vectors.ranking.isExhausted() || hasAllHits();
+        if (complete) {
+            startNextRound();
+        } else {
+            // A chunk that has only an estimate would precede the candidates below the last exact score.
+            minScore = vectorCandidates.isEmpty()
+                    ? Float.POSITIVE_INFINITY
+                    : vectorCandidates.getLast().getScore();
+        }
+        for (Candidate candidate : keywordCandidates) {
+            float score = knownScores.getScore(candidate);
+            if (score >= lowestScore && !vectors.takenChunks.contains(ChunkKey.fromCandidate(candidate))) {
+                vectorCandidates.add(scaleScore(vectors, candidate, score, vectors.cutoffScore));
+            }
+        }
+        fuseCandidates(vectorCandidates, keywordCandidates, minScore);
+        if (!complete) {
+            keywordCandidates.removeIf(candidate -> fusedChunks.contains(ChunkKey.fromCandidate(candidate)));
+            firstKeywordCandidates = keywordCandidates;
+        }
+    }
+
+    private boolean hasAllHits() {
+        return keywordsListAllHits && keywords.ranking.isExhausted();
+    }
+
+    private static CompletableFuture<List<Candidate>> readScaledCandidates(Source source, int count) {
+        return readCandidates(source.ranking, count, new ArrayList<>())
+                .thenApply(candidates -> scaleScores(source, candidates));
+    }
+
     private static int countWords(String query) {
         long ideographCount =
                 query.codePoints().filter(Character::isIdeographic).count();
@@ -135,16 +213,21 @@ final class FusedRanking implements Ranking {
     private static List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
         float baseline = source.cutoffScore;
         if (Float.isNaN(baseline) && !candidates.isEmpty()) {
-            source.cutoffScore = Math.min(candidates.getLast().getScore(), 0.99f);
+            source.cutoffScore = Math.min(candidates.getLast().getScore(), MAX_CUTOFF_SCORE);
             baseline = estimateMissingScore(source);
         }
         List<Candidate> scaled = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
             source.takenChunks.add(ChunkKey.fromCandidate(candidate));
-            float score = (candidate.getScore() - baseline) / (1 - baseline);
-            scaled.add(candidate.toBuilder().setScore(score * source.weight).build());
+            scaled.add(scaleScore(source, candidate, candidate.getScore(), baseline));
         }
         return scaled;
+    }
+
+    private static Candidate scaleScore(Source source, Candidate candidate, float score, float baseline) {
+        return candidate.toBuilder()
+                .setScore((score - baseline) / (1 - baseline) * source.weight)
+                .build();
     }
 
     /**
@@ -158,11 +241,16 @@ final class FusedRanking implements Ranking {
         return source.ranking.isExhausted() ? 0 : source.cutoffScore / 2;
     }
 
-    private void fuseCandidates(List<List<Candidate>> scaledRankings) {
+    /** Queues the new chunks of two scaled rankings whose fused scores are at least {@code minScore}. */
+    private void fuseCandidates(List<Candidate> vectorCandidates, List<Candidate> keywordCandidates, float minScore) {
         Map<ChunkKey, Candidate> candidatesByChunk = new LinkedHashMap<>();
-        for (List<Candidate> candidates : scaledRankings) {
+        for (List<Candidate> candidates : List.of(vectorCandidates, keywordCandidates)) {
             candidates.forEach(candidate ->
                     candidatesByChunk.merge(ChunkKey.fromCandidate(candidate), candidate, FusedRanking::addScores));
+        }
+        candidatesByChunk.values().removeIf(candidate -> candidate.getScore() < minScore);
+        if (hasAllHits()) {
+            candidatesByChunk.keySet().retainAll(keywords.takenChunks);
         }
         candidatesByChunk.keySet().removeIf(chunk -> !fusedChunks.add(chunk));
         candidatesByChunk.values().stream()

@@ -82,7 +82,9 @@ final class KeywordScanner implements ShardScanner {
     /** The shard can have matched another term with the same hash, or a title that has since been replaced. */
     @Override
     public boolean acceptsHit(Hit hit) {
-        return terms.matchesText(hit.text())
+        // The phrases confirm the required terms.
+        return template.getRequiredTermsSuffice()
+                || terms.matchesText(hit.text())
                 || terms.matchesTitle(
                         hit.candidate().getDocumentKey(), hit.parseHeader().getTitle());
     }

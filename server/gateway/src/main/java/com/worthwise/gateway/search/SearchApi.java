@@ -9,6 +9,7 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.keyword.Phrases;
 import com.worthwise.keyword.QueryTerms;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
@@ -24,6 +25,7 @@ import com.worthwise.runtime.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -193,58 +195,77 @@ public final class SearchApi {
             SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
         return switch (query.getMode()) {
             case VECTOR ->
-                prepareVectorRanking(query, workspaceKey, deadlineMillis).thenApply(vectors -> vectors::apply);
+                createVectorRequest(query, workspaceKey, deadlineMillis)
+                        .thenApply(vectors -> plan -> new ShardRanking(
+                                plan, query, new VectorScanner(plan, query, vectors, null), deadlineMillis));
             case KEYWORD ->
-                prepareKeywordRanking(query, workspaceKey, deadlineMillis).thenApply(keywords -> keywords::apply);
+                createKeywordRequest(query, workspaceKey)
+                        .thenApply(keywords -> plan -> new ShardRanking(
+                                plan, query, new KeywordScanner(plan, query, keywords), deadlineMillis));
             case HYBRID ->
-                prepareVectorRanking(query, workspaceKey, deadlineMillis)
+                createVectorRequest(query, workspaceKey, deadlineMillis)
                         .thenCombine(
-                                prepareKeywordRanking(query, workspaceKey, deadlineMillis),
-                                (vectors, keywords) -> plan -> new FusedRanking(
-                                        vectors.apply(plan),
-                                        keywords.apply(plan),
-                                        Objects.requireNonNull(query.getText()).toStringUtf8()));
+                                createKeywordRequest(query, workspaceKey),
+                                (vectors, keywords) ->
+                                        plan -> createFusedRanking(plan, query, vectors, keywords, deadlineMillis));
         };
     }
 
-    private CompletableFuture<Function<ShardPlan, ShardRanking>> prepareVectorRanking(
-            SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
-        return resolveVector(query, deadlineMillis).thenApply(vector -> {
-            SearchVectorsRequest template = SearchVectorsRequest.newBuilder()
-                    .setWorkspaceKey(workspaceKey)
-                    .setFilter(query.buildFilter())
-                    .setModel(query.getText() == null ? "" : model)
-                    .setExact(query.isExact())
-                    .setQueryVector(encodeVector(vector))
-                    .build();
-            return plan -> new ShardRanking(plan, query, new VectorScanner(plan, query, template), deadlineMillis);
-        });
+    private static Ranking createFusedRanking(
+            ShardPlan plan,
+            SearchQuery query,
+            SearchVectorsRequest vectors,
+            SearchKeywordsRequest keywords,
+            long deadlineMillis) {
+        VectorEstimates estimates = query.isExact() ? null : new VectorEstimates();
+        return new FusedRanking(
+                new ShardRanking(plan, query, new VectorScanner(plan, query, vectors, estimates), deadlineMillis),
+                estimates,
+                new ShardRanking(plan, query, new KeywordScanner(plan, query, keywords), deadlineMillis),
+                keywords.getRequiredTermsSuffice(),
+                Objects.requireNonNull(query.getText()).toStringUtf8());
     }
 
-    private CompletableFuture<Function<ShardPlan, ShardRanking>> prepareKeywordRanking(
+    private CompletableFuture<SearchVectorsRequest> createVectorRequest(
             SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
+        return resolveVector(query, deadlineMillis)
+                .thenApply(vector -> SearchVectorsRequest.newBuilder()
+                        .setWorkspaceKey(workspaceKey)
+                        .setFilter(query.buildFilter())
+                        .setModel(query.getVector() == null ? model : "")
+                        .setExact(query.isExact())
+                        .setQueryVector(encodeVector(vector))
+                        .build());
+    }
+
+    private CompletableFuture<SearchKeywordsRequest> createKeywordRequest(SearchQuery query, ByteString workspaceKey) {
         ByteString text = Objects.requireNonNull(query.getText());
-        Executor executor = analyzerLoaded && text.size() <= MAX_INLINE_QUERY_BYTES
+        Phrases phrases = query.getPhrases();
+        Executor executor = analyzerLoaded && text.size() <= MAX_INLINE_QUERY_BYTES && phrases == null
                 ? Runnable::run
                 : context.environment().getWorkerExecutor();
-        return CompletableFuture.supplyAsync(() -> QueryTerms.analyzeQuery(text), executor)
-                .thenApply(terms -> {
-                    analyzerLoaded = true;
-                    SearchKeywordsRequest template = SearchKeywordsRequest.newBuilder()
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    List<ByteString> requiredTerms = phrases == null ? List.of() : phrases.listRequiredTerms();
+                    SearchKeywordsRequest request = SearchKeywordsRequest.newBuilder()
                             .setWorkspaceKey(workspaceKey)
                             .setFilter(query.buildFilter())
-                            .addAllTerms(terms.getTerms())
+                            .setExact(query.isExact())
+                            .addAllTerms(QueryTerms.analyzeQuery(text).getTerms())
+                            .addAllRequiredTerms(requiredTerms)
+                            .setRequiredTermsSuffice(query.getMode() == SearchMode.HYBRID && !requiredTerms.isEmpty())
                             .build();
-                    return plan ->
-                            new ShardRanking(plan, query, new KeywordScanner(plan, query, template), deadlineMillis);
-                });
+                    analyzerLoaded = true;
+                    return request;
+                },
+                executor);
     }
 
     private CompletableFuture<float[]> resolveVector(SearchQuery query, long deadlineMillis) {
-        ByteString text = query.getText();
-        return text == null
-                ? CompletableFuture.completedFuture(Objects.requireNonNull(query.getVector()))
-                : queryEmbedder.embedQuery(text, deadlineMillis);
+        float[] vector = query.getVector();
+        return vector != null
+                ? CompletableFuture.completedFuture(vector)
+                : queryEmbedder.embedQuery(Objects.requireNonNull(query.getText()), deadlineMillis);
     }
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */

@@ -1,6 +1,7 @@
 package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.keyword.Phrases;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Freshness;
 import java.util.ArrayList;
@@ -102,6 +103,10 @@ final class SearchExecution {
         Runnable task = () -> {
             int acceptedCount = 0;
             for (Hit hit : hits) {
+                Phrases phrases = query.getPhrases();
+                if (phrases != null && !phrases.matchesChunk(hit.parseHeader().getTitle(), hit.text())) {
+                    continue;
+                }
                 if (ranking.acceptsHit(hit)) {
                     acceptedCount++;
                     hitList.addHit(hit);

@@ -6,6 +6,7 @@ import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.AttributeJson;
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.keyword.Phrases;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
@@ -15,12 +16,14 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The validated body of a search request. It has either a text or a vector. */
+/** The validated body of a search request. It has a text or a vector, and in the mode hybrid possibly both. */
 final class SearchQuery {
     private static final int MAX_QUERY_BYTES = 8 << 10;
     private static final int MAX_FILTER_BYTES = 8 << 20;
     private static final int MAX_TOP_K = 1000;
     private static final int MAX_PRINCIPAL_COUNT = 10_000;
+    private static final int MAX_PHRASE_COUNT = 16;
+    private static final int MAX_PHRASE_BYTES = 1 << 10;
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
     /** The most values in one filter. No 16 KiB of attributes comes near it, and it bounds the memory of a request. */
@@ -32,6 +35,7 @@ final class SearchQuery {
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
     private @Nullable ByteString text;
     private float @Nullable [] vector;
+    private @Nullable Phrases phrases;
     private SearchMode mode = SearchMode.VECTOR;
     private int topK = 10;
     private int maxHitsPerDocument = MAX_TOP_K;
@@ -53,8 +57,11 @@ final class SearchQuery {
             throw ApiException.ofInvalidRequest(
                     "mode " + query.mode.name().toLowerCase(Locale.ROOT) + " requires query");
         }
-        if ((query.text == null) == (query.vector == null)) {
-            throw ApiException.ofInvalidRequest("exactly one of query and vector is required");
+        if (query.mode != SearchMode.HYBRID && (query.text == null) == (query.vector == null)) {
+            throw ApiException.ofInvalidRequest("exactly one of query and vector is required, except in mode hybrid");
+        }
+        if (query.mode == SearchMode.VECTOR && query.phrases != null) {
+            throw ApiException.ofInvalidRequest("phrases requires mode keyword or hybrid");
         }
         return query;
     }
@@ -67,6 +74,12 @@ final class SearchQuery {
     /** Returns the vector, scaled to unit length. */
     float @Nullable [] getVector() {
         return vector;
+    }
+
+    /** Returns null if the search has none. */
+    @Nullable
+    Phrases getPhrases() {
+        return phrases;
     }
 
     DocumentFilter buildFilter() {
@@ -114,6 +127,7 @@ final class SearchQuery {
                 }
             }
             case "vector" -> vector = readVector(input);
+            case "phrases" -> phrases = readPhrases(input);
             case "top_k" -> topK = (int) input.readInteger(name, 1, MAX_TOP_K);
             case "mode" -> mode = SearchMode.parseName(input.readString(name, MAX_QUERY_BYTES));
             case "max_hits_per_document" -> maxHitsPerDocument = (int) input.readInteger(name, 1, MAX_TOP_K);
@@ -131,6 +145,17 @@ final class SearchQuery {
             case "timeout_ms" -> timeoutMillis = input.readInteger(name, 1, MAX_TIMEOUT_MILLIS);
             default -> throw JsonInput.createUnknownFieldError(name);
         }
+    }
+
+    private static @Nullable Phrases readPhrases(JsonInput input) throws IOException {
+        List<String> strings = input.readStrings("phrases", MAX_PHRASE_COUNT, MAX_PHRASE_BYTES);
+        for (String phrase : strings) {
+            if (!Phrases.hasWords(phrase)) {
+                throw ApiException.ofInvalidRequest(
+                        "an element of phrases must have a word, but is " + ApiException.quoteInput(phrase));
+            }
+        }
+        return strings.isEmpty() ? null : new Phrases(strings);
     }
 
     private float[] readVector(JsonInput input) throws IOException {

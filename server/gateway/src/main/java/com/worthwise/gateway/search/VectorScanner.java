@@ -14,9 +14,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Scans vector shards. {@code template} holds the fields that every scan of the search shares. */
-record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest template) implements ShardScanner {
+/** Scans vector shards. {@code template} holds the fields that every scan of the search shares. A hybrid search has {@code estimates}. */
+record VectorScanner(
+        ShardPlan plan,
+        SearchQuery query,
+        SearchVectorsRequest template,
+        @Nullable VectorEstimates estimates) implements ShardScanner {
     @Override
     public Role getStore() {
         return Role.VECTOR;
@@ -30,10 +35,7 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
             List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis) {
-        return Futures.collectResults(shards.stream()
-                .map(shard -> searchShard(shard, excludedKeys, candidateCount, 0, deadlineMillis)
-                        .thenApply(VectorScanner::convertAnswer))
-                .toList());
+        return scanShards(shards, excludedKeys, candidateCount, 0, deadlineMillis);
     }
 
     /**
@@ -43,8 +45,12 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
             List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
+        int fusedCount = resultCount + FusedRanking.EXTRA_CANDIDATE_COUNT;
+        int estimateCount = estimates == null
+                ? 0
+                : Math.min(fusedCount, CandidateCounts.computeFirstCount(fusedCount, shards.size()));
         if (shards.size() == 1 || template.getExact()) {
-            return scanShards(shards, Set.of(), candidateCount, deadlineMillis);
+            return scanShards(shards, Set.of(), candidateCount, estimateCount, deadlineMillis);
         }
         query.getMemory().reserveDeferredChunks(shards.size());
         // A shard that does not answer must leave time for the deferred chunks of the others.
@@ -55,6 +61,7 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
                                 shard,
                                 Set.of(),
                                 candidateCount,
+                                estimateCount,
                                 KeyRanges.computeShare(shard.getRange(), plan.workspaceKey()),
                                 firstDeadlineMillis))
                         .toList())
@@ -66,10 +73,23 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
                 });
     }
 
+    private CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
+            List<ShardDescriptor> shards,
+            Set<ByteString> excludedKeys,
+            int candidateCount,
+            int estimateCount,
+            long deadlineMillis) {
+        return Futures.collectResults(shards.stream()
+                .map(shard -> searchShard(shard, excludedKeys, candidateCount, estimateCount, 0, deadlineMillis)
+                        .thenApply(VectorScanner::convertAnswer))
+                .toList());
+    }
+
     private CompletableFuture<ShardAnswer<SearchVectorsResponse>> searchShard(
             ShardDescriptor shard,
             Set<ByteString> excludedKeys,
             int candidateCount,
+            int estimateCount,
             double workspaceShare,
             long deadlineMillis) {
         plan.notifyStandbys(shard);
@@ -77,6 +97,7 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
                 shard,
                 template.toBuilder()
                         .setCandidateCount(candidateCount)
+                        .setEstimateCount(estimateCount)
                         .addAllExcludedDocumentKeys(excludedKeys)
                         .setWorkspaceShare((float) workspaceShare),
                 deadlineMillis);
@@ -113,7 +134,17 @@ record VectorScanner(ShardPlan plan, SearchQuery query, SearchVectorsRequest tem
     private CompletableFuture<ShardAnswer<SearchVectorsResponse>> readShard(
             ShardDescriptor shard, SearchVectorsRequest.Builder request, long deadlineMillis) {
         request.setTimeoutMillis((int) Math.max(1, getRemainingMillis(deadlineMillis)));
-        return plan.readShard(shard, ShardRequest.forVectors(request.build()), query.getMinVersion(), deadlineMillis);
+        CompletableFuture<ShardAnswer<SearchVectorsResponse>> read =
+                plan.readShard(shard, ShardRequest.forVectors(request.build()), query.getMinVersion(), deadlineMillis);
+        if (estimates == null || (request.getEstimateCount() == 0 && !request.hasDeferredChunks())) {
+            return read;
+        }
+        return read.thenApply(answer -> {
+            if (answer.response() != null) {
+                estimates.addResponse(answer.response());
+            }
+            return answer;
+        });
     }
 
     private long getRemainingMillis(long deadlineMillis) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtentScan {
     // In standard errors of an estimate.
     private static final float SIGN_MARGIN = 2.25f;
+    private static final float ESTIMATE_MARGIN = 1.5f;
     private static final float TWO_PLANE_MARGIN = 1.5f;
 
     /** The best estimates are biased upward by about this much. */
@@ -30,6 +31,7 @@ final class ExtentScan {
     private static final double SPARED_READ_SHARE = 0.2;
 
     private static final long EXPECTED_VISITS_PER_CANDIDATE = 12;
+    private static final long VISITS_PER_ESTIMATE = 4;
 
     private final QueryVector query;
     private final PlaneEstimator estimator;
@@ -103,6 +105,40 @@ final class ExtentScan {
             int scoredCount = scoreContenders(contenders, offeredScores.createCopy());
             scoreContenders(contenders.subList(scoredCount, contenders.size()), null);
         } while (order.hasNext() && target.getMinScore() == Float.NEGATIVE_INFINITY);
+        ScoreEstimates estimates = target.getEstimates();
+        if (estimates != null) {
+            offerEstimates(distances, estimates);
+        }
+    }
+
+    /** Scores the best vectors as well as that is possible without a read. */
+    private void offerEstimates(int[] distances, ScoreEstimates estimates) {
+        DistanceOrder order = new DistanceOrder(distances, VISITS_PER_ESTIMATE * estimates.getCapacity());
+        float margin = ESTIMATE_MARGIN * estimator.getStandardError(1, 0);
+        for (; order.hasNext(); order.skipIndex()) {
+            if (estimator.estimateFromSigns(order.peekMinDistance()) + margin < estimates.getMinScore()) {
+                return;
+            }
+            int sourceIndex = findSourceIndex(order.peekIndex());
+            int vectorIndex = order.peekIndex() - getSourceStart(sourceIndex);
+            MatchFinder finder = finders.get(sourceIndex);
+            if (finder.isKnownMismatch(vectorIndex)) {
+                continue;
+            }
+            VectorSource source = finder.source;
+            int distance = distances[order.peekIndex()];
+            float score = source.hasVectorsInMemory()
+                    ? slice.getCachedVector(source, vectorIndex).computeScore(query)
+                    : source.secondPlane == null
+                            ? estimator.estimateFromSigns(distance)
+                            : estimator.estimateFromTwoPlanes(distance, source.secondPlane, vectorIndex);
+            if (score > estimates.getMinScore() && finder.findMatch(vectorIndex) != null) {
+                estimates.offerChunk(
+                        score,
+                        source.documents.getDocumentHash(source.documents.findItemDocument(vectorIndex)),
+                        source.documents.getChunkTag(vectorIndex));
+            }
+        }
     }
 
     /** Scores the promising vectors that are in memory, and returns the numbers of the other promising ones. */

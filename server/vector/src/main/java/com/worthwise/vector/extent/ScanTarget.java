@@ -3,6 +3,7 @@ package com.worthwise.vector.extent;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The search that a scan of extents works for. */
 public interface ScanTarget {
@@ -16,6 +17,11 @@ public interface ScanTarget {
     /** Returns the documents whose chunks are of no use, whatever their access. */
     default Set<ByteString> getExcludedKeys() {
         return Set.of();
+    }
+
+    /** Returns what receives the estimates of the best chunks, or null if the search needs none. */
+    default @Nullable ScoreEstimates getEstimates() {
+        return null;
     }
 
     void offerCandidate(float score, ByteString documentKey, ChunkHash hash, long version);

@@ -13,6 +13,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.extent.ScanTarget;
+import com.worthwise.vector.extent.ScoreEstimates;
 import com.worthwise.vector.extent.WorkspaceView;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One search of one workspace in one replica, on a worker thread. */
 public final class VectorSearch implements ScanTarget {
@@ -46,6 +48,7 @@ public final class VectorSearch implements ScanTarget {
     private final QueryVector query;
     private final AccessFilter filter;
     private final TopCandidates candidates;
+    private final @Nullable ScoreEstimates estimates;
     private final Set<ByteString> excludedKeys;
 
     /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
@@ -69,6 +72,9 @@ public final class VectorSearch implements ScanTarget {
         query = context.codec().prepareQuery(vector);
         filter = new AccessFilter(request.getFilter());
         candidates = new TopCandidates(request.getCandidateCount());
+        estimates = request.getEstimateCount() == 0 || request.getExact()
+                ? null
+                : new ScoreEstimates(request.getEstimateCount());
         excludedKeys = Set.copyOf(request.getExcludedDocumentKeysList());
     }
 
@@ -87,6 +93,9 @@ public final class VectorSearch implements ScanTarget {
                             : request.getExact() ? scoreAllMatches(cached, response) : searchIndex(cached, response));
         }
         candidates.addToResponse(response);
+        if (estimates != null) {
+            response.setEstimatedChunks(estimates.buildMessage());
+        }
     }
 
     private boolean scanExtents() {
@@ -113,12 +122,13 @@ public final class VectorSearch implements ScanTarget {
 
     private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         context.metrics().indexSearches.increment();
+        int resultCount = Math.max(candidates.getCapacity(), request.getEstimateCount());
         WorkspaceIndex.Matches matches = Objects.requireNonNull(cached.getLoadedIndex())
                 .findMatches(
                         query,
                         request.getFilter(),
                         excludedKeys,
-                        candidates.getCapacity(),
+                        resultCount,
                         request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
                         request.getTarget().getMinVersion());
         if (matches == null) {
@@ -126,13 +136,22 @@ public final class VectorSearch implements ScanTarget {
         }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         rerankMatches(matches, response);
-        cached.recordSearch(matches.shortlist(), candidates.getCapacity());
+        cached.recordSearch(matches.shortlist(), resultCount);
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
-        return matches.shortlist().complete();
+        return matches.shortlist().complete() && (estimates == null || !candidates.isFull());
     }
 
     private void rerankMatches(WorkspaceIndex.Matches matches, SearchVectorsResponse.Builder response) {
         Shortlist shortlist = matches.shortlist();
+        if (estimates != null) {
+            for (int rank = 0; rank < shortlist.chunkTags().length; rank++) {
+                estimates.offerChunk(
+                        shortlist.estimates()[rank],
+                        matches.documentHashes()[rank],
+                        shortlist.chunkTags()[rank]);
+            }
+            shortlist = shortlist.limitResults(candidates.getCapacity());
+        }
         int start = 0;
         int end = shortlist.findBatchEnd(0, candidates.getMinScore());
         if (request.getWorkspaceShare() > 0 && end >= candidates.getCapacity() + MIN_DEFERRED_COUNT) {
@@ -218,6 +237,11 @@ public final class VectorSearch implements ScanTarget {
     @Override
     public Set<ByteString> getExcludedKeys() {
         return excludedKeys;
+    }
+
+    @Override
+    public @Nullable ScoreEstimates getEstimates() {
+        return estimates;
     }
 
     @Override

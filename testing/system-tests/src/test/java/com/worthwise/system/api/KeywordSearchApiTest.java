@@ -2,10 +2,13 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.system.ClusterExtension;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -145,6 +148,66 @@ class KeywordSearchApiTest {
                 .containsExactly("d0", "d1", "d2", "d3", "d4", "d5");
     }
 
+    /** The 300 chunks with the words in another order outrank those with the phrase. */
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "hybrid"})
+    void returnsExactlyTheChunksWithEveryPhrase(String mode) {
+        workspace.writeOperations(
+                300, index -> workspace.createOperation("put", "other" + index, "text", "Plan launch w" + index));
+        workspace.putText("text", "Much later, after a long and winding story: LAUNCH, plan-B is ready");
+        workspace
+                .putDocument("title", "{'title': 'Launch plan', 'text': 'Nothing at all is ready for anybody today'}")
+                .requireSuccess();
+        workspace.putText("plural", "Launch plans");
+        workspace.putText("unrelated", "Lunch is ready");
+
+        assertThat(findWithPhrases(mode, "launch plan")).containsExactlyInAnyOrder("text", "title");
+        assertThat(findWithPhrases(mode, "launch plan", "B is ready")).containsExactly("text");
+        assertThat(findWithPhrases(mode, "b")).containsExactly("text");
+        assertThat(findWithPhrases(mode, "plan launch")).hasSize(10).allMatch(id -> id.startsWith("other"));
+        assertThat(findWithPhrases(mode, "launch zebra")).isEmpty();
+    }
+
+    @Test
+    void vectorReplacesTheEmbeddingOfAHybridQuery() throws Exception {
+        workspace.putText("byKeyword", "apple harvest");
+        workspace.putText("byVector", "submarine periscope");
+        workspace.writeOperations(
+                60, index -> workspace.createOperation("put", "other" + index, "text", "Note w" + index));
+        embedder.updateConfig("{\"queries\": {\"error_rate\": 1}}");
+        byte[] text = "submarine periscope".getBytes(StandardCharsets.UTF_8);
+        float[] vector = FakeEmbedding.embedText(text, 0, text.length, 768);
+
+        Reply reply = workspace.searchLatest(Map.of("mode", "hybrid", "query", "apple", "vector", vector, "top_k", 2));
+
+        assertThat(reply.listHitValues("document_id")).containsExactlyInAnyOrder("byKeyword", "byVector");
+        workspace
+                .searchDocuments(Map.of("mode", "keyword", "query", "apple", "vector", vector))
+                .requireInvalid("query", "vector");
+    }
+
+    /** Most of the best vectors belong to one document, so the second search needs those that the first only estimates. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void estimatesGiveTheRankingOfAnExactSearch(int maxHitsPerDocument) {
+        workspace.putText(
+                "long",
+                IntStream.range(0, 45)
+                        .mapToObj(index -> "apple pear ".repeat(60 + index) + "item" + index)
+                        .collect(Collectors.joining("\n\n")));
+        workspace.writeOperations(
+                50,
+                index -> workspace.createOperation(
+                        "put", "d" + index, "text", "apple pear" + (" w" + index + "x").repeat(1 + index)));
+        Map<String, Object> search = new HashMap<>(
+                Map.of("mode", "hybrid", "query", "apple pear", "max_hits_per_document", maxHitsPerDocument));
+
+        List<String> hashes = workspace.searchLatest(search).listHitValues("chunk_hash");
+
+        search.put("exact", true);
+        assertThat(hashes).hasSize(10).isEqualTo(workspace.searchLatest(search).listHitValues("chunk_hash"));
+    }
+
     @Test
     void scoresIgnoreOtherWorkspaces() {
         workspace.putText("a", "apple banana");
@@ -175,6 +238,19 @@ class KeywordSearchApiTest {
         workspace.searchDocuments("{'mode': 'keyword'}").requireInvalid("keyword", "query");
         workspace.searchDocuments("{'mode': 'hybrid'}").requireInvalid("hybrid", "query");
         workspace.searchDocuments("{'query': 'a', 'max_hits_per_document': 0}").requireInvalid("max_hits_per_document");
+        workspace.searchDocuments("{'query': 'a', 'phrases': ['a']}").requireInvalid("phrases", "keyword");
+        workspace
+                .searchDocuments("{'mode': 'hybrid', 'query': 'a', 'phrases': 'a'}")
+                .requireInvalid("phrases");
+        workspace
+                .searchDocuments("{'mode': 'hybrid', 'query': 'a', 'phrases': ['?']}")
+                .requireInvalid("phrases", "word");
+    }
+
+    private List<String> findWithPhrases(String mode, String... phrases) {
+        Reply reply = workspace.searchLatest(Map.of("mode", mode, "query", "plan launch", "phrases", List.of(phrases)));
+        assertThat(reply.isPartial()).isFalse();
+        return reply.listHitValues("document_id");
     }
 
     private List<String> findDocuments(String fields) {

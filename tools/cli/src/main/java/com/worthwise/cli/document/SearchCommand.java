@@ -29,6 +29,19 @@ public final class SearchCommand extends WorkspaceCommand {
     @Option(names = "--mode", paramLabel = "MODE", description = "vector, keyword or hybrid. Default: vector.")
     private @Nullable SearchMode mode;
 
+    @Option(
+            names = "--phrase",
+            paramLabel = "TEXT",
+            description = "Words that a hit must have in this order, in the mode keyword or hybrid. Repeatable.")
+    private @Nullable List<String> phrases;
+
+    @Option(
+            names = "--vector",
+            paramLabel = "NUMBER",
+            split = ",",
+            description = "Replaces the embedding of QUERY, in the mode hybrid.")
+    private float @Nullable [] vector;
+
     @Option(names = "--max-hits-per-document", paramLabel = "N", description = "Default: no limit.")
     private @Nullable Integer maxHitsPerDocument;
 
@@ -60,7 +73,7 @@ public final class SearchCommand extends WorkspaceCommand {
                 workspaceId,
                 new SearchRequest(
                         query,
-                        null,
+                        vector,
                         topK,
                         principals,
                         filter == null ? null : JsonObjects.parseObject("--filter", filter),
@@ -68,7 +81,8 @@ public final class SearchCommand extends WorkspaceCommand {
                         exact,
                         timeout == null ? null : timeout.toMillis(),
                         mode,
-                        maxHitsPerDocument));
+                        maxHitsPerDocument,
+                        phrases));
         printResult(response, () -> formatResponse(query, response));
         return 0;
     }
