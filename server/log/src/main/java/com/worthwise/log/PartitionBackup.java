@@ -86,10 +86,11 @@ final class PartitionBackup implements BackupReplica {
 
     @Override
     public CompletableFuture<?> loadBlocks(BackupJob.Load load, DataObject blocks) {
+        KeyRange range = replica.getPartition().getRange();
         return proposeStep(RestoreStep.newBuilder()
                 .setRestoreId(load.getRestoreId())
-                .setKey(replica.getPartition().getRange().getStartKey())
-                .setLoad(blocks)
+                .setKey(range.getStartKey())
+                .setLoad(RestoreSteps.selectRows(blocks, range))
                 .build());
     }
 

@@ -1,5 +1,8 @@
 package com.worthwise.log.state;
 
+import com.worthwise.protocol.message.DataObject;
+import com.worthwise.protocol.message.DataBlockOrBuilder;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
@@ -66,6 +69,32 @@ public final class RestoreSteps {
     public static RpcException createOverwriteRejection(ByteString workspaceKey) {
         return createRejection("workspace " + Keys.getWorkspaceId(workspaceKey)
                 + " exists or was deleted: replace it with --overwrite, or restore under another ID with --as");
+    }
+
+    /**
+     * Returns {@code blocks} without the rows outside {@code range}. A larger cluster divides each chain among several partitions,
+     * which would otherwise all replicate the whole chain.
+     */
+    public static DataObject selectRows(DataObject blocks, KeyRange range) {
+        DataObject.Builder selected = blocks.toBuilder();
+        for (DataBlock.Builder block : selected.getBlocksBuilderList()) {
+            block.setRows(selectRows(block, range).toByteString());
+        }
+        return selected.build();
+    }
+
+    private static CopyBatch selectRows(DataBlockOrBuilder block, KeyRange range) {
+        CopyBatch rows = LogTables.parseMessage(CopyBatch.parser(), block.getRows());
+        return rows.toBuilder()
+                .clearWorkspaces()
+                .addAllWorkspaces(rows.getWorkspacesList().stream()
+                        .filter(workspace -> KeyRanges.containsKey(range, workspace.getKey()))
+                        .toList())
+                .clearDocuments()
+                .addAllDocuments(rows.getDocumentsList().stream()
+                        .filter(document -> KeyRanges.containsKey(range, document.getKey()))
+                        .toList())
+                .build();
     }
 
     /** Returns the first position of a partition that replaces a lost one, and that the backup will fill. */
@@ -164,13 +193,10 @@ public final class RestoreSteps {
             version = block.getThroughVersion();
         }
         for (DataBlock block : newBlocks) {
-            CopyBatch rows = LogTables.parseMessage(CopyBatch.parser(), block.getRows());
-            rows.getWorkspacesList().stream()
-                    .filter(workspace -> KeyRanges.containsKey(range, workspace.getKey()))
-                    .forEach(this::loadWorkspace);
-            rows.getDocumentsList().stream()
-                    .filter(document -> KeyRanges.containsKey(range, document.getKey()))
-                    .forEach(this::loadDocument);
+            // A split can have reduced the range since the leader selected the rows.
+            CopyBatch rows = selectRows(block, range);
+            rows.getWorkspacesList().forEach(this::loadWorkspace);
+            rows.getDocumentsList().forEach(this::loadDocument);
         }
         state.setLoadedVersion(version);
         position.setAppliedVersion(version);
