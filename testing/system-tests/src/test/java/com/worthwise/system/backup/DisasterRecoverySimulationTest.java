@@ -1,5 +1,17 @@
 package com.worthwise.system.backup;
 
+import java.net.URI;
+import java.util.Collections;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.runtime.settings.Settings;
+
 import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,7 +186,7 @@ class DisasterRecoverySimulationTest {
     void lostPartitionIsFilledFromTheBackup() {
         long embeddedCount = source.countEmbeddedChunks();
         long lostVersion = source.putDocument("other", "page", Map.of("text", ""));
-        String operationId = replaceLostPartition();
+        String operationId = forceRecovery(destroyPartition());
 
         assertThat(source.listRecords("notes")).isEqualTo(expectedRecords).hasSize(1);
         assertThat(source.requireRestored(operationId)).contains("acknowledged before");
@@ -194,7 +206,7 @@ class DisasterRecoverySimulationTest {
         long embeddedCount = source.countEmbeddedChunks();
         Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
         bucket.getObjects().keySet().removeAll(objects.keySet());
-        String operationId = replaceLostPartition();
+        String operationId = forceRecovery(destroyPartition());
         source.cluster.waitFor(Duration.ofSeconds(30));
 
         assertThat(sendLateWrite()).isEqualTo(503);
@@ -215,14 +227,48 @@ class DisasterRecoverySimulationTest {
         assertThat(sendLateWrite()).isEqualTo(200);
     }
 
+    /** The controller's directory can lack a split that the backup has. */
+    @Test
+    void lostPartitionIsFilledFromTheChainsOfItsChildren() {
+        source.putPages("other", 2);
+        source.flushBackup();
+        List<JsonNode> expectedContent = source.listContent();
+        ClusterStatus.Shard partition = destroyPartition();
+        divideNewestChain(Collections.max(
+                List.of(Keys.createWorkspaceKey("notes"), Keys.createWorkspaceKey("other")), Keys::compareKeys));
+
+        source.requireRestored(forceRecovery(partition));
+
+        assertThat(source.listContent()).containsExactlyElementsOf(expectedContent);
+        source.verifyStores();
+    }
+
+    private void divideNewestChain(ByteString splitKey) {
+        SimulatedNode node = source.cluster.getSimulation().startNode("writer:1", Settings.DEFAULTS);
+        Bucket writer = new Bucket(
+                URI.create(URL),
+                bucket.createClient(node),
+                new Tasks(node.getTimer(), node.createRandom()),
+                Runnable::run,
+                node.getMeterRegistry().counter("uploaded"));
+        BackupManifest newest = source.cluster.runOnLoop(node.getTimer(), writer::readNewestManifest);
+        BackupManifest.Builder divided =
+                newest.toBuilder().setSequence(newest.getSequence() + 1).setWriterId(1).clearPartitions();
+        for (KeyRange range : List.of(
+                KeyRanges.createRange(ByteString.EMPTY, splitKey), KeyRanges.createRange(splitKey, ByteString.EMPTY))) {
+            divided.addAllPartitions(Chains.selectRange(newest.getPartitionsList(), range));
+        }
+        source.cluster.runOnLoop(node.getTimer(), () -> writer.offerManifest(divided.build()).thenApply(_ -> true));
+        assertThat(source.cluster.runOnLoop(node.getTimer(), writer::readNewestManifest).getPartitionsList()).hasSize(2);
+    }
+
     private int sendLateWrite() {
         return source.operator
                 .sendRequest("PUT", DOCUMENT_PATH, Map.of("text", "late"))
                 .status();
     }
 
-    /** Returns the ID of the operation that fills the replacement. */
-    private String replaceLostPartition() {
+    private ClusterStatus.Shard destroyPartition() {
         ClusterStatus.Shard partition = source.operator.waitUntilHealthy().shards().stream()
                 .filter(shard -> shard.store().equals("log"))
                 .findFirst()
@@ -233,6 +279,11 @@ class DisasterRecoverySimulationTest {
             source.cluster.startNode(replica.node());
         }
         source.cluster.waitFor(Duration.ofSeconds(15));
+        return partition;
+    }
+
+    /** Returns the ID of the operation that fills the replacement. */
+    private String forceRecovery(ClusterStatus.Shard partition) {
         PartitionReplacement replacement = source.cluster.callNode(
                 partition.leader(),
                 LogMethods.FORCE_RECOVERY,
