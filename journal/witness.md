@@ -30,10 +30,9 @@ A wrong guess: a node kept the first conflict that it saw, which was the claim. 
 A restore was in the leader's memory, and the command resent it. Its request is now an operation record. Keeping it in the partitions' restore state would not cover the splits and the claim before the load.
 Repeating a workspace's restore would undo the writes after an unnoticed success. So the record notes the fence, and a successor continues only if it can take that fence.
 
-The command that plans a lost partition's replacement also starts such a record, and the partition is created in the loading state. Two details needed care:
-
-- The new, empty vector shard would export a base over the vectors that must fill it. A partition's vectors are now exported only after its log has been, under the new recovery count.
-- A failed fill never ends as an empty partition. It retries, unless the operator removes `backup.url`.
+The command that plans a lost partition's replacement also starts such a record, and the partition is created in the loading state.
+A failed fill never ends as an empty partition. It retries, unless the operator removes `backup.url`.
+A guard that kept the new, empty vector shard from exporting over the vectors that must fill it was removed: no test failed without it, because that shard continues the old chain.
 
 ## Upgraded clusters
 

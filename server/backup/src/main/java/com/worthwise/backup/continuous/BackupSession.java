@@ -7,7 +7,6 @@ import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.GetPartitionRequest;
@@ -160,14 +159,8 @@ final class BackupSession {
                                             .setReplicaId(partitionId)
                                             .setAddress(response.getLeaderAddress())
                                             .build())));
-                    // The empty shard of a lost partition's replacement must not displace the vectors that will fill
-                    // it.
-                    ObjectChain exported =
-                            partitions.findChain(partition.getRange().getStartKey());
-                    boolean replaced = exported != null
-                            && exported.getRecoveryCount() < PartitionEpochs.getRecoveryCount(partition.getEpoch());
                     for (ShardDescriptor shard : partition.getShardsList()) {
-                        if (shard.getStore() == Role.VECTOR && !replaced) {
+                        if (shard.getStore() == Role.VECTOR) {
                             // The owner comes first, because a follower can lack a vector that is embedded.
                             List<Replica> replicas = shard.getReplicasList().stream()
                                     .sorted(Comparator.comparing(

@@ -339,7 +339,7 @@ class BackupSimulationTest {
             }
         });
         String operationId =
-                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, null, "notes", null, true));
+                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true));
         source.cluster.waitFor(Duration.ofSeconds(10));
         source.putDocument("notes", "later", Map.of("text", "after the restore"));
         assertThat(source.waitForOperation(operationId, _ -> true).orElseThrow().isRunning())
