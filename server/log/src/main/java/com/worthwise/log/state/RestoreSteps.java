@@ -1,8 +1,5 @@
 package com.worthwise.log.state;
 
-import com.worthwise.protocol.message.DataObject;
-import com.worthwise.protocol.message.DataBlockOrBuilder;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
@@ -11,6 +8,8 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DataBlock;
+import com.worthwise.protocol.message.DataBlockOrBuilder;
+import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.RestoreStateOrBuilder;

@@ -338,8 +338,8 @@ class BackupSimulationTest {
                 deliver.accept(message.payload());
             }
         });
-        String operationId =
-                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true));
+        String operationId = source.startOperation(
+                "restores", RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true));
         source.cluster.waitFor(Duration.ofSeconds(10));
         source.putDocument("notes", "later", Map.of("text", "after the restore"));
         assertThat(source.waitForOperation(operationId, _ -> true).orElseThrow().isRunning())

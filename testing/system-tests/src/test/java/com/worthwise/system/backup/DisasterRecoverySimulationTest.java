@@ -1,33 +1,32 @@
 package com.worthwise.system.backup;
 
-import java.net.URI;
-import java.util.Collections;
-import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.message.BackupManifest;
-import com.worthwise.backup.bucket.Bucket;
-import com.worthwise.backup.bucket.Chains;
-import com.worthwise.backup.task.Tasks;
-import com.worthwise.simulator.SimulatedNode;
-import com.worthwise.runtime.settings.Settings;
-
 import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.task.Tasks;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionReplacement;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.testkit.history.ApiConnection;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -252,14 +251,20 @@ class DisasterRecoverySimulationTest {
                 Runnable::run,
                 node.getMeterRegistry().counter("uploaded"));
         BackupManifest newest = source.cluster.runOnLoop(node.getTimer(), writer::readNewestManifest);
-        BackupManifest.Builder divided =
-                newest.toBuilder().setSequence(newest.getSequence() + 1).setWriterId(1).clearPartitions();
+        BackupManifest.Builder divided = newest.toBuilder()
+                .setSequence(newest.getSequence() + 1)
+                .setWriterId(1)
+                .clearPartitions();
         for (KeyRange range : List.of(
                 KeyRanges.createRange(ByteString.EMPTY, splitKey), KeyRanges.createRange(splitKey, ByteString.EMPTY))) {
             divided.addAllPartitions(Chains.selectRange(newest.getPartitionsList(), range));
         }
-        source.cluster.runOnLoop(node.getTimer(), () -> writer.offerManifest(divided.build()).thenApply(_ -> true));
-        assertThat(source.cluster.runOnLoop(node.getTimer(), writer::readNewestManifest).getPartitionsList()).hasSize(2);
+        source.cluster.runOnLoop(
+                node.getTimer(), () -> writer.offerManifest(divided.build()).thenApply(_ -> true));
+        assertThat(source.cluster
+                        .runOnLoop(node.getTimer(), writer::readNewestManifest)
+                        .getPartitionsList())
+                .hasSize(2);
     }
 
     private int sendLateWrite() {
