@@ -30,6 +30,7 @@
     <module>server/gateway</module>
     <module>server/node</module>
     <module>clients/java</module>
+    <module>clients/kafka</module>
     <module>tools/launcher</module>
     <module>tools/cli</module>
     <module>testing/simulator</module>

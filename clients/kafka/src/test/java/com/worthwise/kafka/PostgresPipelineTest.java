@@ -1,0 +1,143 @@
+package com.worthwise.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.Polling;
+import com.worthwise.launcher.TemporaryCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The guide's pipeline: PostgreSQL, Debezium, a broker and a worker that is killed while rows change. */
+@Timeout(900)
+class PostgresPipelineTest {
+    private static final int ROW_COUNT = 300;
+    private static final List<String> WORKSPACE_IDS = List.of("w0", "w1", "w2");
+
+    /** It has the logs of the processes. */
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+
+    @Test
+    void pagesEqualTheRowsAlthoughTheWorkerIsKilled() throws Exception {
+        assumeTrue(Pipeline.isPostgresInstalled(), "Debian's package postgresql is not installed");
+        try (TemporaryCluster cluster = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3"));
+                WorthwiseClient client = cluster.getCluster().createClient();
+                Pipeline pipeline = new Pipeline(directory, cluster.getCluster().readClusterFile());
+                Connection connection = pipeline.startPostgres();
+                Statement statement = connection.createStatement()) {
+            WORKSPACE_IDS.forEach(client::createWorkspace);
+            for (int id = 0; id < ROW_COUNT; id++) {
+                statement.execute(formatInsert(id));
+            }
+            pipeline.startBroker();
+            Process worker = pipeline.startWorker();
+            assertPagesEqualRows(client, statement);
+
+            for (int killCount = 0; killCount < 2; killCount++) {
+                long versionBefore = getCommittedVersion(client);
+                // The kill comes while the sink is writing, so records after the committed offsets have been applied.
+                while (getCommittedVersion(client) < versionBefore + 300) {
+                    assertThat(worker.isAlive())
+                            .as("the worker, with logs in %s", directory)
+                            .isTrue();
+                    changeRows(statement, 20);
+                    Thread.sleep(100);
+                }
+                worker.destroyForcibly().waitFor();
+                changeRows(statement, 200);
+                worker = pipeline.startWorker();
+            }
+
+            assertPagesEqualRows(client, statement);
+        }
+    }
+
+    private static long getCommittedVersion(WorthwiseClient client) {
+        return client.getWorkspace("w0").orElseThrow().freshness().committedVersion();
+    }
+
+    private void changeRows(Statement statement, int changeCount) throws SQLException {
+        for (int change = 0; change < changeCount; change++) {
+            int id = random.nextInt(ROW_COUNT);
+            statement.execute(
+                    switch (random.nextInt(7)) {
+                        case 0 -> "DELETE FROM pages WHERE id = " + id;
+                        case 1, 2 -> formatInsert(id);
+                        case 3 -> "UPDATE pages SET body = 'édited ' || version, title = NULL WHERE id = " + id;
+                        case 4 ->
+                            "UPDATE pages SET readers = ARRAY['user:' || version], status = NULL WHERE id = " + id;
+                        case 5 ->
+                            "UPDATE pages SET workspace_id = 'w%d' WHERE id = %d".formatted(random.nextInt(3), id);
+                        default ->
+                            "UPDATE pages SET id = %1$d WHERE id = %2$d AND NOT EXISTS (SELECT FROM pages WHERE id = %1$d)"
+                                    .formatted(random.nextInt(ROW_COUNT), id);
+                    });
+        }
+    }
+
+    /** Every tenth body is so large that PostgreSQL stores it out of line. */
+    private static String formatInsert(int id) {
+        return """
+                INSERT INTO pages (id, workspace_id, title, body, readers, status)
+                SELECT %d, 'w%d', 'Title', string_agg(md5(word::text), ' '), '{*}', 'open' FROM generate_series(1, %d) word
+                ON CONFLICT DO NOTHING""".formatted(id, id % 3, id % 10 == 0 ? 400 : 3);
+    }
+
+    private void assertPagesEqualRows(WorthwiseClient client, Statement statement) throws SQLException {
+        Map<String, List<?>> expected = new HashMap<>();
+        try (ResultSet rows = statement.executeQuery(
+                "SELECT workspace_id || '/' || id, coalesce(title, ''), body, readers, status, version FROM pages")) {
+            while (rows.next()) {
+                expected.put(
+                        rows.getString(1),
+                        Arrays.asList(
+                                rows.getString(2),
+                                rows.getString(3),
+                                List.of((String[]) rows.getArray(4).getArray()),
+                                rows.getString(5),
+                                rows.getLong(6)));
+            }
+        }
+        Polling.waitUntil(Duration.ofMinutes(3), () -> readPages(client).equals(expected));
+        assertThat(readPages(client))
+                .as("the pages, with logs in %s", directory)
+                .isEqualTo(expected);
+    }
+
+    private static Map<String, List<?>> readPages(WorthwiseClient client) {
+        Map<String, List<?>> pages = new HashMap<>();
+        for (String workspaceId : WORKSPACE_IDS) {
+            client.listDocuments(workspaceId, 1000, null)
+                    .documents()
+                    .forEach(entry -> client.getDocument(workspaceId, entry.documentId())
+                            .ifPresent(page -> pages.put(
+                                    workspaceId + "/" + entry.documentId(),
+                                    Arrays.asList(
+                                            page.title(),
+                                            page.text(),
+                                            page.readers(),
+                                            page.attributes().get("status"),
+                                            page.sourceVersion()))));
+        }
+        return pages;
+    }
+}

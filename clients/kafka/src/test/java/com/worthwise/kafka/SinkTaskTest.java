@@ -1,0 +1,368 @@
+package com.worthwise.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.Document;
+import com.worthwise.launcher.ClusterFile;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.FakeEmbedderControl;
+import com.worthwise.launcher.TemporaryCluster;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task that this test drives as a worker would, against a real cluster. */
+class SinkTaskTest {
+    private static final TopicPartition PARTITION = new TopicPartition("pages", 0);
+    private static final List<String> PUBLIC = List.of("*");
+    private static final List<String> ANN = List.of("user:ann");
+
+    private static TemporaryCluster cluster;
+    private static WorthwiseClient client;
+
+    private final String workspaceId = UUID.randomUUID().toString();
+    private final List<String> deadLetters = new ArrayList<>();
+    private final Map<String, String> properties = new HashMap<>(Map.of(
+            "worthwise.format", "debezium",
+            "worthwise.workspace.field", "workspace",
+            "worthwise.version.field", "version",
+            "worthwise.readers.field", "readers",
+            "worthwise.attribute.fields", "status"));
+    private Instant now = Instant.ofEpochSecond(1_000_000);
+    private boolean hasDeadLetterQueue;
+    private long nextOffset;
+    private WorthwiseSinkTask task;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TemporaryCluster.startCluster(
+                ClusterSpec.parseNodes("all=3").withSetting("backlog.max_chunks_per_workspace", "20"));
+        client = cluster.getCluster().createClient();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @AfterEach
+    void stopTask() {
+        if (task != null) {
+            task.stop();
+        }
+    }
+
+    @Test
+    void replayAfterARestartChangesNothingAndIsNoError() {
+        List<SinkRecord> records = List.of(
+                createEvent("c", null, createRow(1, PUBLIC)),
+                createEvent("d", createRow(1, PUBLIC), null),
+                createRecord(Map.of("id", 7), null),
+                createEvent("c", null, createRow(3, ANN)));
+        putRecords(records);
+        Document expected = readPage();
+        assertThat(expected.readers()).isEqualTo(ANN);
+
+        stopTask();
+        task = null;
+        putRecords(records.subList(0, 2));
+        assertThat(findCommittedOffset()).isZero();
+        // An old part of the topic can take longer than the timeout.
+        now = now.plusSeconds(3600);
+        putRecords(records.subList(2, 3));
+        putRecords(records.subList(3, 4));
+        now = now.plusSeconds(3600);
+        putRecords(List.of());
+
+        assertThat(readPage()).isEqualTo(expected);
+        assertThat(findCommittedOffset()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void backwardVersionRestrictsThePageAndFailsTheTask(boolean idle) {
+        hasDeadLetterQueue = true;
+        putRows(createRow(100, PUBLIC), createRow(5, ANN));
+        now = now.plusSeconds(31);
+
+        assertThatThrownBy(() -> putRecords(
+                        idle ? List.of() : List.of(createEvent("c", null, replaceField(createRow(7, ANN), "id", 8)))))
+                .hasMessageContainingAll("went backwards", "offset=1", "version=5", "100");
+        assertThat(readPage().readers()).isEqualTo(ANN);
+        assertThat(findCommittedOffset()).isEqualTo(1);
+    }
+
+    static Stream<Arguments> listInvalidFields() {
+        return Stream.of(
+                Arguments.of("text", "x".repeat(5 << 20), ANN),
+                Arguments.of("text", 5, ANN),
+                Arguments.of("status", Map.of("nested", 1), ANN),
+                Arguments.of("status", Double.NaN, ANN),
+                Arguments.of("version", 1, ANN),
+                Arguments.of("version", null, List.of()),
+                Arguments.of("version", Long.MAX_VALUE, List.of()),
+                Arguments.of("readers", null, List.of()),
+                Arguments.of("readers", "user:ann", List.of()),
+                Arguments.of("readers", Arrays.asList("user:ann", null), List.of()),
+                Arguments.of("readers", List.of("__debezium_unavailable_value"), List.of()),
+                Arguments.of(
+                        "readers",
+                        IntStream.range(0, 1001).mapToObj(index -> "u" + index).toList(),
+                        List.of()));
+    }
+
+    @ParameterizedTest(name = "{index} {0}")
+    @MethodSource("listInvalidFields")
+    void invalidRecordRestrictsThePageAndIsReported(String field, Object value, List<String> expectedReaders) {
+        hasDeadLetterQueue = true;
+
+        putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), field, value));
+
+        assertThat(deadLetters).singleElement().asString().contains("offset=1");
+        assertThat(readPage().readers()).isEqualTo(expectedReaders);
+        putRows(createRow(5, PUBLIC));
+        assertThat(readPage().readers()).isEqualTo(PUBLIC);
+    }
+
+    @Test
+    void invalidRecordFailsATaskWithoutADeadLetterQueue() {
+        assertThatThrownBy(() -> putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), "text", 5)))
+                .hasMessageContaining("the field text must be a string");
+        assertThat(readPage().readers()).isEqualTo(ANN);
+    }
+
+    @Test
+    void nullReadersDoNotTakeTheDefaultOfTheirColumn() {
+        Schema schema = SchemaBuilder.struct()
+                .field(
+                        "readers",
+                        SchemaBuilder.array(Schema.STRING_SCHEMA)
+                                .optional()
+                                .defaultValue(PUBLIC)
+                                .build());
+
+        assertThatThrownBy(() -> Row.fromValue(new Struct(schema)).getStrings("readers"))
+                .hasMessageContaining("but is null");
+    }
+
+    @Test
+    void refusedPutRestrictsThePageAndAppliesWhenItIsDeliveredAgain() throws Exception {
+        putRows(createRow(1, PUBLIC));
+        List<SinkRecord> edit = List.of(createEvent("c", null, createRow(3, ANN)));
+        try (FakeEmbedderControl embedder =
+                new FakeEmbedderControl(cluster.getCluster().readClusterFile().embedder())) {
+            embedder.setDocumentRate(0);
+            try {
+                assertThatThrownBy(() -> {
+                            for (int index = 0; index < 500; index++) {
+                                putRows(replaceField(createRow(1, PUBLIC), "id", "filler " + index));
+                            }
+                        })
+                        .isInstanceOf(RetriableException.class);
+                assertThatThrownBy(() -> putRecords(edit))
+                        .isInstanceOf(RetriableException.class)
+                        .hasMessageContaining("429 backlog_full");
+                assertThat(readPage())
+                        .extracting(Document::text, Document::readers)
+                        .containsExactly("text 1", ANN);
+            } finally {
+                embedder.setDocumentRate(null);
+            }
+        }
+        for (int attempt = 0; attempt < 20 && readPage().text().equals("text 1"); attempt++) {
+            try {
+                putRecords(edit);
+            } catch (RetriableException _) {
+                // The backlog has not drained yet.
+            }
+        }
+        assertThat(readPage().text()).isEqualTo("text 3");
+    }
+
+    @Test
+    void moveToAnotherWorkspaceDeletesTheFormerPage() {
+        Map<String, Object> before = createRow(1, PUBLIC);
+        putRows(before);
+
+        putRecords(
+                List.of(createEvent("u", before, replaceField(createRow(3, PUBLIC), "workspace", workspaceId + "2"))));
+
+        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+        assertThat(client.getDocument(workspaceId + "2", "7")).isPresent();
+    }
+
+    @Test
+    void omittedTextIsKept() {
+        putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), "text", "__debezium_unavailable_value"));
+
+        assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("text 1", ANN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"u", "d", "t"})
+    void recordWithoutItsFormerPageFailsTheTaskDespiteADeadLetterQueue(String operation) {
+        hasDeadLetterQueue = true;
+
+        assertThatThrownBy(() -> putRecords(List.of(createEvent(operation, null, createRow(1, PUBLIC)))))
+                .hasMessageContaining("cannot identify the page of topic=pages partition=0 offset=0");
+    }
+
+    @Test
+    void invalidKeyFailsTheTaskDespiteADeadLetterQueue() {
+        hasDeadLetterQueue = true;
+        properties.put("worthwise.api.key", "unknown");
+
+        assertThatThrownBy(() -> putRows(createRow(1, PUBLIC))).hasMessageContaining("401 unauthorized");
+        assertThat(deadLetters).isEmpty();
+    }
+
+    @Test
+    void plainRecordsAreOrderedByOffsetAndDeletedByTombstonesOrFlags() {
+        properties.keySet().removeAll(List.of("worthwise.workspace.field", "worthwise.attribute.fields"));
+        properties.putAll(Map.of(
+                "worthwise.format", "plain",
+                "worthwise.version.field", "@offset",
+                "worthwise.workspace.id", workspaceId,
+                "worthwise.deleted.field", "trashed"));
+        Map<String, Object> row = Map.of("text", "hello", "readers", ANN, "trashed", false);
+
+        putRecords(List.of(
+                createRecord("7", row),
+                createRecord("8", row),
+                createRecord("9", row),
+                createRecord("8", null),
+                createRecord("9", replaceField(row, "trashed", true))));
+
+        assertThat(client.listDocuments(workspaceId, 10, null).documents()).hasSize(1);
+        assertThat(readPage().text()).isEqualTo("hello");
+    }
+
+    @Test
+    void recordOfADeletedWorkspaceIsSkipped() {
+        putRows(createRow(1, PUBLIC));
+        client.deleteWorkspace(workspaceId);
+
+        putRows(createRow(3, PUBLIC));
+
+        assertThat(findCommittedOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void readersHaveNoDefault() {
+        properties.remove("worthwise.readers.field");
+        assertThatThrownBy(this::putRows).hasMessageContaining("exactly one of worthwise.readers.field and");
+        properties.put("worthwise.reader.field", "readers");
+        assertThatThrownBy(this::putRows).hasMessageContaining("unknown property worthwise.reader.field");
+    }
+
+    private Document readPage() {
+        return client.getDocument(workspaceId, "7").orElseThrow();
+    }
+
+    private long findCommittedOffset() {
+        return task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(nextOffset)))
+                .get(PARTITION)
+                .offset();
+    }
+
+    private Map<String, Object> createRow(long version, List<String> readers) {
+        return Map.of(
+                "id",
+                7,
+                "workspace",
+                workspaceId,
+                "version",
+                version,
+                "text",
+                "text " + version,
+                "readers",
+                readers,
+                "status",
+                "open");
+    }
+
+    private static Map<String, Object> replaceField(Map<String, Object> row, String name, Object value) {
+        Map<String, Object> copy = new HashMap<>(row);
+        copy.put(name, value);
+        return copy;
+    }
+
+    private SinkRecord createEvent(String operation, Map<String, Object> before, Map<String, Object> after) {
+        return createRecord(
+                Collections.singletonMap("id", (after == null ? before : after).get("id")),
+                replaceField(replaceField(Map.of("op", operation), "before", before), "after", after));
+    }
+
+    private SinkRecord createRecord(Object key, Object value) {
+        return new SinkRecord(
+                PARTITION.topic(),
+                0,
+                null,
+                key,
+                null,
+                value,
+                nextOffset++,
+                now.toEpochMilli(),
+                TimestampType.CREATE_TIME);
+    }
+
+    @SafeVarargs
+    private void putRows(Map<String, Object>... rows) {
+        putRecords(Stream.of(rows).map(row -> createEvent("c", null, row)).toList());
+    }
+
+    private void putRecords(List<SinkRecord> records) {
+        if (task == null) {
+            task = startTask();
+        }
+        task.put(records);
+    }
+
+    private WorthwiseSinkTask startTask() {
+        ClusterFile file = cluster.getCluster().readClusterFile();
+        properties.put("worthwise.gateways", String.join(",", file.gateways()));
+        properties.putIfAbsent("worthwise.api.key", file.readApiKey());
+        ErrantRecordReporter reporter = (_, failure) -> {
+            deadLetters.add(failure.getMessage());
+            return CompletableFuture.completedFuture(null);
+        };
+        WorthwiseSinkTask started = new WorthwiseSinkTask(() -> now);
+        started.initialize((SinkTaskContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SinkTaskContext.class},
+                (_, method, _) ->
+                        hasDeadLetterQueue && method.getName().equals("errantRecordReporter") ? reporter : null));
+        started.start(properties);
+        return started;
+    }
+}
