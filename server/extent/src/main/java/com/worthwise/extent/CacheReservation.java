@@ -16,7 +16,7 @@ public final class CacheReservation implements AutoCloseable {
     private SectionCache.@Nullable Entry entry;
     private double logRate = Double.NEGATIVE_INFINITY;
     private double savedCost = 1;
-    private long provisionalBytes;
+
     private boolean closed;
 
     public CacheReservation(SectionCache cache, Runnable releaseListener) {
@@ -32,22 +32,9 @@ public final class CacheReservation implements AutoCloseable {
         }
     }
 
-    /** Returns true if it has memory that outranks every section, which lasts until {@link #requestMemory}. */
-    public boolean requestProvisionalMemory(long sizeBytes) {
-        synchronized (cache) {
-            if (provisionalBytes == 0 && sizeBytes > 0 && !closed && cache.addProvisionalBytes(sizeBytes)) {
-                provisionalBytes = sizeBytes;
-                entry = entry == null ? new ReservedEntry() : entry;
-                cache.putEntry(entry, sizeBytes, savedCost, Double.POSITIVE_INFINITY);
-            }
-            return provisionalBytes > 0;
-        }
-    }
-
     /** Requests or resizes the memory, which spares each search {@code savedReadCount} disk reads. */
     public void requestMemory(long sizeBytes, double savedReadCount) {
         synchronized (cache) {
-            endProvisionalUse();
             savedCost = savedReadCount * SectionCache.READ_COST_BYTES;
             if (entry == null && !closed && cache.isAdmissible(sizeBytes, savedCost, logRate - ADMISSION_MARGIN)) {
                 entry = new ReservedEntry();
@@ -61,11 +48,8 @@ public final class CacheReservation implements AutoCloseable {
     /** Changes the size of granted memory at an equal saving. It may lose the memory. */
     public void resizeMemory(long sizeBytes) {
         synchronized (cache) {
-            if (provisionalBytes > 0 && !cache.addProvisionalBytes(sizeBytes - provisionalBytes)) {
-                releaseMemory();
-            } else if (entry != null) {
-                provisionalBytes = provisionalBytes > 0 ? sizeBytes : 0;
-                cache.putEntry(entry, sizeBytes, savedCost, provisionalBytes > 0 ? Double.POSITIVE_INFINITY : logRate);
+            if (entry != null) {
+                cache.putEntry(entry, sizeBytes, savedCost, logRate);
             }
         }
     }
@@ -93,15 +77,9 @@ public final class CacheReservation implements AutoCloseable {
         }
     }
 
-    private void endProvisionalUse() {
-        cache.addProvisionalBytes(-provisionalBytes);
-        provisionalBytes = 0;
-    }
-
     private final class ReservedEntry extends SectionCache.Entry {
         @Override
         void handleRemoval() {
-            endProvisionalUse();
             entry = null;
             releaseListener.run();
         }

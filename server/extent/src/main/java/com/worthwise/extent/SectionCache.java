@@ -34,7 +34,7 @@ public final class SectionCache {
     private static final double REPLACEMENT_MARGIN = 0.5;
 
     private static final double MIN_FULL_SHARE = 0.9;
-    private static final double MAX_PROVISIONAL_SHARE = 2.0 / 3;
+
     private static final double PRIORITY_RESOLUTION = 0.2;
     private static final int CACHE_BYTES_PER_RATE_COUNTER = 4096;
     private static final Cleaner CLEANER = Cleaner.create();
@@ -87,7 +87,7 @@ public final class SectionCache {
             new TreeSet<>(Comparator.<Entry>comparingDouble(entry -> entry.priority)
                     .thenComparingLong(entry -> entry.sequenceNumber));
     private long usedBytes;
-    private long provisionalBytes;
+
     private long insertionCount;
 
     /**
@@ -185,16 +185,6 @@ public final class SectionCache {
             }
             putEntry(section, sizeBytes, savedCost, logRate);
         }
-    }
-
-    /** Adds to the bytes that outrank every section, unless they would exceed their share of the capacity. */
-    synchronized boolean addProvisionalBytes(long sizeBytes) {
-        if (sizeBytes > 0
-                && provisionalBytes + sizeBytes > MAX_PROVISIONAL_SHARE * (double) capacityBytes.getAsLong()) {
-            return false;
-        }
-        provisionalBytes += sizeBytes;
-        return true;
     }
 
     /** Returns a new key for {@link #recordSearch}. */

@@ -40,23 +40,6 @@ class CacheReservationTest {
         assertThat(metrics.cacheBytes).hasValue(0);
     }
 
-    @Test
-    void provisionalMemoryIsBoundedAndOutranksOthersOnlyUntilItsFirstRequest() {
-        CacheReservation first = createReservation();
-        CacheReservation second = createReservation();
-        first.requestProvisionalMemory(CAPACITY_BYTES / 2);
-        second.requestProvisionalMemory(CAPACITY_BYTES / 2);
-        assertThat(second.isGranted()).isFalse();
-        assertThat(requestMemory(1000, CAPACITY_BYTES * 7 / 8).isGranted()).isFalse();
-
-        first.requestMemory(CAPACITY_BYTES / 2, 100);
-
-        assertThat(requestMemory(1000, CAPACITY_BYTES * 7 / 8).isGranted()).isTrue();
-        assertThat(first.isGranted()).isFalse();
-        second.requestProvisionalMemory(CAPACITY_BYTES / 2);
-        assertThat(second.isGranted()).isTrue();
-    }
-
     private CacheReservation requestMemory(int searchCount, long sizeBytes) {
         CacheReservation reservation = createReservation();
         IntStream.range(0, searchCount).forEach(_ -> reservation.recordSearch());

@@ -1,6 +1,8 @@
 package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +28,11 @@ public final class CodeIndex implements AutoCloseable {
 
     private static final long[] NO_ENTRIES = {};
     private static final int GENERATION_SHIFT = 30;
+
+    /** In place of a generation, it marks an entry that has no posting yet. */
+    private static final int EXPECTED = 2;
+
+    private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
     private static final double CAPACITY_FACTOR = 1.06;
     private static final int DOCUMENT_HEAP_BYTES = 22;
     private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
@@ -94,11 +101,83 @@ public final class CodeIndex implements AutoCloseable {
     /** Adds {@code entry}, which the newest codebook must have encoded, unless the document has {@code chunkTag}. */
     public void addEntry(int documentId, int chunkTag, EncodedEntry entry) {
         long[] entries = getEntries(documentId);
-        if (findEntry(entries, chunkTag) < 0) {
+        if (isEntryExpected(documentId, chunkTag)) {
+            entries[findEntry(entries, chunkTag)] = insertEntry(documentId, chunkTag, entry);
+        } else if (findEntry(entries, chunkTag) < 0) {
             long[] extended = Arrays.copyOf(entries, entries.length + 1);
             extended[entries.length] = insertEntry(documentId, chunkTag, entry);
             setEntries(documentId, extended);
         }
+    }
+
+    /**
+     * Gives a document without entries one without a posting for each of the distinct {@code chunkTags}. {@link ListCodec} or
+     * {@link #addEntry} must complete each, or {@link #updateDocument} remove it, before a search or a rebuild.
+     */
+    public void expectEntries(int documentId, int[] chunkTags) {
+        long[] entries = new long[chunkTags.length];
+        Arrays.setAll(entries, index -> (long) chunkTags[index] << Integer.SIZE | (long) EXPECTED << GENERATION_SHIFT);
+        setEntries(documentId, entries);
+    }
+
+    public boolean isEntryExpected(int documentId, int chunkTag) {
+        long[] entries = getEntries(documentId);
+        int index = findEntry(entries, chunkTag);
+        return index >= 0 && getGeneration(entries[index]) == EXPECTED;
+    }
+
+    /** Returns the lowest ID from {@code startId} on that has an expected entry, or -1. */
+    public int findExpectingDocument(int startId) {
+        for (int documentId = startId; documentId < entriesByDocumentId.size(); documentId++) {
+            for (long entry : getEntries(documentId)) {
+                if (getGeneration(entry) == EXPECTED) {
+                    return documentId;
+                }
+            }
+        }
+        return -1;
+    }
+
+    /**
+     * Assigns to {@code centroidId} the named entries that are expected, or, unless {@code primary}, that have no secondary posting.
+     * It clears the other {@code documentIds}, and returns the number that remain. Calls may be concurrent.
+     */
+    int claimEntries(int[] documentIds, int[] chunkTags, int centroidId, boolean primary) {
+        // These short loops let the cache misses of many documents overlap.
+        long[][] entriesByPosting = new long[documentIds.length][];
+        Arrays.setAll(entriesByPosting, posting -> getEntries(documentIds[posting]));
+        for (int posting = 0; posting < documentIds.length; posting++) {
+            documentIds[posting] = entriesByPosting[posting].length == 0 ? CodeList.NO_DOCUMENT : documentIds[posting];
+        }
+        int claimedCount = 0;
+        for (int posting = 0; posting < documentIds.length; posting++) {
+            long[] entries = entriesByPosting[posting];
+            int index = findEntry(entries, chunkTags[posting]);
+            if (index >= 0 && tryClaimEntry(entries, index, centroidId, primary)) {
+                claimedCount++;
+            } else {
+                documentIds[posting] = CodeList.NO_DOCUMENT;
+            }
+        }
+        return claimedCount;
+    }
+
+    private boolean tryClaimEntry(long[] entries, int index, int centroidId, boolean primary) {
+        long entry = entries[index];
+        int primaryId = InvertedFile.getPrimaryId((int) entry);
+        boolean claimable = primary
+                ? getGeneration(entry) == EXPECTED
+                : getGeneration(entry) == generation
+                        && InvertedFile.getSecondaryId((int) entry) == InvertedFile.NO_CENTROID
+                        && primaryId != centroidId;
+        int assignment = primary
+                ? InvertedFile.packAssignment(centroidId, InvertedFile.NO_CENTROID)
+                : InvertedFile.packAssignment(primaryId, centroidId);
+        return claimable && ENTRY.compareAndSet(entries, index, entry, packEntry(getChunkTag(entry), assignment));
+    }
+
+    InvertedFile getCurrentFile() {
+        return getFile(generation);
     }
 
     /** Removes the entries of a document whose chunk tags fail {@code isRetained}, and gives the others to {@code newDocumentId}. */
@@ -107,7 +186,7 @@ public final class CodeIndex implements AutoCloseable {
         int retainedCount = 0;
         for (long entry : entries) {
             int targetId = isRetained.test(getChunkTag(entry)) ? newDocumentId : CodeList.NO_DOCUMENT;
-            if (targetId != documentId) {
+            if (targetId != documentId && getGeneration(entry) != EXPECTED) {
                 getFile(getGeneration(entry)).reassignEntry(documentId, getChunkTag(entry), (int) entry, targetId);
             }
             if (targetId != CodeList.NO_DOCUMENT) {
@@ -286,7 +365,11 @@ public final class CodeIndex implements AutoCloseable {
             throw new IllegalArgumentException("another codebook encoded the entry of documentId=" + documentId);
         }
         getFile(generation).addEntry(documentId, chunkTag, entry);
-        return (long) chunkTag << Integer.SIZE | (long) generation << GENERATION_SHIFT | entry.getAssignment();
+        return packEntry(chunkTag, entry.getAssignment());
+    }
+
+    private long packEntry(int chunkTag, int assignment) {
+        return (long) chunkTag << Integer.SIZE | (long) generation << GENERATION_SHIFT | assignment;
     }
 
     private long sumOverFiles(ToLongFunction<InvertedFile> measure) {

@@ -124,12 +124,42 @@ final class CodeList {
 
     /** Returns the bytes that it allocated. */
     long writeResidualPlanes(int position, ResidualCode code, int planeCount) {
+        ResidualPlanes planes = createResidualPlanes();
+        long previousBytes = planes.getNativeBytes();
+        planes.writePlanes(position, code, planeCount);
+        return planes.getNativeBytes() - previousBytes;
+    }
+
+    /** Returns the existing planes if there are any. */
+    ResidualPlanes createResidualPlanes() {
         if (residualPlanes == null) {
             residualPlanes = new ResidualPlanes(wordCount, capacity);
         }
-        long previousBytes = residualPlanes.getNativeBytes();
-        residualPlanes.writePlanes(position, code, planeCount);
-        return residualPlanes.getNativeBytes() - previousBytes;
+        return residualPlanes;
+    }
+
+    long getSignWord(int position, int wordIndex) {
+        return NativeMemory.readLong(getWordAddress(position, wordIndex));
+    }
+
+    /** Lets {@code addedCount} further postings fit, and leaves half of the usual free capacity beyond them. */
+    void reserveCapacity(int addedCount) {
+        if (size + addedCount > capacity) {
+            reallocateMemory(addedCount + (size + addedCount) / (2 * GROWTH_DIVISOR));
+        }
+    }
+
+    /** Forms the bands after postings were added in the order of another list. It sorts them only if many are out of order. */
+    void restoreBands() {
+        int count = Math.min(1, size);
+        while (count < size && Posting.getCosine(getWeights(count)) <= Posting.getCosine(getWeights(count - 1))) {
+            count++;
+        }
+        if (size - count > Kernels.GROUP_SIZE + size / GROWTH_DIVISOR) {
+            reallocateMemory(size / (2 * GROWTH_DIVISOR));
+        } else {
+            formBands(count);
+        }
     }
 
     void truncateResidualPlanes(int planeCount) {
@@ -185,8 +215,12 @@ final class CodeList {
         throw new IllegalStateException("no posting has documentId=" + documentId + " chunkTag=" + chunkTag);
     }
 
-    /** Sorts the live postings into new memory with free capacity. */
     private void reallocateMemory() {
+        reallocateMemory((size - tombstoneCount) / GROWTH_DIVISOR);
+    }
+
+    /** Sorts the live postings into new memory, with capacity for over {@code freeCount} more. */
+    private void reallocateMemory(int freeCount) {
         long[] order = new long[size - tombstoneCount];
         for (int position = 0, count = 0; position < size; position++) {
             if (getDocumentId(position) != NO_DOCUMENT) {
@@ -195,7 +229,7 @@ final class CodeList {
         }
         Arrays.sort(order);
         CodeList sorted = new CodeList(wordCount, centroidId);
-        sorted.capacity = Kernels.roundUpToGroup(order.length + order.length / GROWTH_DIVISOR + 1);
+        sorted.capacity = Kernels.roundUpToGroup(order.length + freeCount + 1);
         MemorySegment allocated =
                 NativeMemory.allocateBytes((long) sorted.capacity * getPostingBytes(wordCount) + WORD_STRIDE);
         if (allocated == null) {
@@ -220,12 +254,17 @@ final class CodeList {
         residualPlanes = sorted.residualPlanes;
         memory = allocated;
         address = sorted.address;
-        bandCosines = 0;
         capacity = sorted.capacity;
         size = order.length;
-        sortedCount = size;
-        for (int band = 0; size > 0 && band < BAND_COUNT; band++) {
-            float cosine = Posting.getCosine(getWeights((int) ((BAND_COUNT - band - 0.5) * size / BAND_COUNT)));
+        formBands(size);
+    }
+
+    /** The first {@code count} postings must be sorted. */
+    private void formBands(int count) {
+        sortedCount = count;
+        bandCosines = 0;
+        for (int band = 0; count > 0 && band < BAND_COUNT; band++) {
+            float cosine = Posting.getCosine(getWeights((int) ((BAND_COUNT - band - 0.5) * count / BAND_COUNT)));
             bandCosines |= (Math.round(Math.clamp(cosine, -1, 1) * Byte.MAX_VALUE) & 0xFFL) << (Byte.SIZE * band);
         }
     }

@@ -122,6 +122,17 @@ final class InvertedFile {
         }
     }
 
+    boolean isOutlier(long primaryWeights) {
+        return Posting.getCosine(primaryWeights) < codebook.calibration.outlierCosine();
+    }
+
+    /** Counts what {@link ListCodec} has added to a list. Calls may be concurrent. */
+    synchronized void countRestoredEntries(int addedCount, int addedOutlierCount, long addedBytes) {
+        entryCount += addedCount;
+        outlierCount += addedOutlierCount;
+        nativeBytes += addedBytes;
+    }
+
     void freeMemory() {
         cleanable.clean();
     }
@@ -142,6 +153,6 @@ final class InvertedFile {
 
     private void countEntry(long primaryWeights, int difference) {
         entryCount += difference;
-        outlierCount += Posting.getCosine(primaryWeights) < codebook.calibration.outlierCosine() ? difference : 0;
+        outlierCount += isOutlier(primaryWeights) ? difference : 0;
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.index;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -63,6 +64,29 @@ final class ResidualPlanes {
                     planeBytes);
         }
         return plane;
+    }
+
+    /** Copies the record of {@code position} in the first plane to {@code offset} of {@code target}. */
+    void copyFirstRecord(int position, ByteBuffer target, int offset) {
+        MemorySegment.copy(
+                NativeMemory.ALL,
+                ValueLayout.JAVA_BYTE,
+                getAddress(0, position),
+                target.array(),
+                target.arrayOffset() + offset,
+                getRecordBytes(wordCount));
+    }
+
+    /** The reverse of {@link #copyFirstRecord}. */
+    void writeFirstRecord(int position, ByteBuffer source, int offset) {
+        allocatePlanes(1);
+        MemorySegment.copy(
+                source.array(),
+                source.arrayOffset() + offset,
+                NativeMemory.ALL,
+                ValueLayout.JAVA_BYTE,
+                getAddress(0, position),
+                getRecordBytes(wordCount));
     }
 
     /** Returns the weights of the centroid and of the residual, packed as in a {@link Posting}. */

@@ -188,7 +188,8 @@ public final class NodeProcess {
         if (options.roles().contains(Role.VECTOR)) {
             budgets.add(OffHeapBudget.VECTOR_CODES);
         }
-        MemoryPlan plan = MemoryPlan.forProcess(options.settings(), budgets);
+        MemoryPlan plan = MemoryPlan.forProcess(
+                options.settings(), budgets, options.roles().stream().allMatch(Role.VECTOR::equals));
         LOGGER.info("memory plan in MiB: {}", plan.formatSizes());
         return plan;
     }

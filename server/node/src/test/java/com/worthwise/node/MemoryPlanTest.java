@@ -56,10 +56,29 @@ final class MemoryPlanTest {
                 .isLessThanOrEqualTo(plan.totalBytes());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {15_000_000, 30_000_000, 150_000_000})
+    void vectorNodeWith400BytesForAChunkHoldsItsIndexes(long chunkCount) {
+        long totalBytes = 400 * chunkCount;
+        MemoryPlan plan = new MemoryPlan(
+                Settings.DEFAULTS,
+                totalBytes,
+                MemoryPlan.computeHeapBytes(totalBytes, true),
+                Set.of(OffHeapBudget.STORAGE_ENGINE, OffHeapBudget.VECTOR_CODES),
+                true);
+
+        // The lists, the first residual plane and the document tables at 768 dimensions.
+        assertThat(plan.getMaxIndexBytes()).isGreaterThan(300 * chunkCount);
+        assertThat(plan.getBytes(HeapBudget.INDEX_CACHE)).isGreaterThan(20 * chunkCount);
+        assertThat(plan.heapBytes() + plan.getBytes(OffHeapBudget.STORAGE_ENGINE) + plan.getMaxIndexBytes())
+                .isLessThan(totalBytes - 500 * MIB);
+    }
+
     @Test
     void largerHeapLeavesLessOutsideIt() {
         MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 4096 * MIB);
-        MemoryPlan enlarged = new MemoryPlan(Settings.DEFAULTS, plan.totalBytes(), 3072 * MIB, plan.offHeapBudgets());
+        MemoryPlan enlarged =
+                new MemoryPlan(Settings.DEFAULTS, plan.totalBytes(), 3072 * MIB, plan.offHeapBudgets(), false);
 
         assertThat(sumOffHeapBytes(enlarged)).isLessThan(724 * MIB);
     }
@@ -70,7 +89,7 @@ final class MemoryPlanTest {
                 .with(LogSettings.FEED_CACHE_BYTES, "200MiB")
                 .with(VectorSettings.MAX_RESIDENT_CHUNKS, "16")
                 .with(RuntimeSettings.STORAGE_MEMORY, "50MiB");
-        MemoryPlan plan = new MemoryPlan(settings, 1700 * MIB, 512 * MIB, Set.of(OffHeapBudget.STORAGE_ENGINE));
+        MemoryPlan plan = new MemoryPlan(settings, 1700 * MIB, 512 * MIB, Set.of(OffHeapBudget.STORAGE_ENGINE), false);
 
         assertThat(plan.resolveSettings().get(LogSettings.FEED_CACHE_BYTES)).isEqualTo(200 * MIB);
         assertThat(plan.resolveSettings().get(VectorSettings.MAX_RESIDENT_CHUNKS))

@@ -13,6 +13,8 @@ import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.runtime.disk.CheckpointSource;
+import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
@@ -234,9 +236,24 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public CompletableFuture<?> eraseRemovedContent() {
-        indexes.eraseCodebooks();
         backup.eraseIdleVectors();
-        return CompletableFuture.completedFuture(true);
+        return indexes.eraseDerivedData();
+    }
+
+    @Override
+    public CheckpointSource getFiles(Database database) {
+        return new CheckpointSource() {
+            @Override
+            public void createCheckpoint(String path) {
+                database.createCheckpoint(path);
+                indexes.linkCheckpoints(path);
+            }
+
+            @Override
+            public long getSizeBytes() {
+                return database.getSizeBytes() + indexes.estimateCheckpointBytes();
+            }
+        };
     }
 
     @Override

@@ -113,7 +113,8 @@ public final class VectorStoreFactory implements StoreFactory {
         IndexCache cache = new IndexCache(
                 new IndexCache.Size(
                         Math.min(plan.getBytes(HeapBudget.INDEX_CACHE), plan.heapBytes() / 2),
-                        cacheBytes > 0 ? cacheBytes : codeCacheBytes),
+                        cacheBytes > 0 ? cacheBytes : plan.getMaxIndexBytes()),
+                cacheBytes > 0 ? cacheBytes : codeCacheBytes,
                 cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
                 metrics);
         search = new SearchContext(
@@ -126,6 +127,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.createWorkerPool(INDEX_ENCODING_CORE_SHARE),
+                environment.getDisk(),
                 environment.getTransport(),
                 environment.getClock(),
                 environment::reportDefect,

@@ -191,7 +191,7 @@ class IndexConsistencyTest {
         cluster.runFor(100);
         replica.handle
                 .getLoop()
-                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isCompleted());
+                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isNotCompletedExceptionally());
         cluster.runFor(1000);
         assertThat(replica.getMeter("index.trainings")).isEqualTo(trainingCount + 1);
     }

@@ -8,15 +8,20 @@ import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.rows.VectorTables;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IndexPersistenceTest {
     private static final int PAGE_COUNT = 3000;
@@ -59,6 +64,141 @@ class IndexPersistenceTest {
     }
 
     @Test
+    void restartRestoresTheIndexWithTheChangesSinceItsCheckpoint() {
+        cluster.log.deleteDocument("w", "page0");
+        cluster.log.putDocument("w", "page1", createText(1, 0), createText(PAGE_COUNT, 0));
+        cluster.log.putDocument("w", "added", createText(PAGE_COUNT + 1, 0));
+        cluster.assertConverged();
+        cluster.getReplica(2).database.flush();
+        cluster.getReplica(2).node.kill();
+        cluster.log.putDocument("w", "page2", createText(PAGE_COUNT + 2, 0));
+
+        cluster.restartReplica(2);
+        cluster.runFor(500);
+        loadIndex(2);
+
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isOne();
+        assertThat(cluster.getReplica(2).getMeter("index.assignments")).isEqualTo(3);
+        assertIndexHasExactlyTheStoredVectors(2);
+        assertThat(List.of(createText(1, 0), createText(PAGE_COUNT, 0), createText(PAGE_COUNT + 2, 0)))
+                .allMatch(this::isFirstCandidate);
+    }
+
+    @Test
+    void checkpointThatIsNewerThanTheRowsAddsNothing() {
+        cluster.getReplica(2).database.flush();
+        putPages(PAGE_COUNT, PAGE_COUNT * 5 / 4);
+        assertThat(cluster.getReplica(2).getMeter("index.checkpoints")).isGreaterThan(1);
+        cluster.restartReplica(2);
+        cluster.getReplica(2).feedPaused = true;
+        cluster.runFor(500);
+        cluster.searchReplica(2, createSearch("w", "any", 1));
+        cluster.runFor(1000);
+
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isOne();
+        assertIndexHasExactlyTheStoredVectors(2);
+        cluster.getReplica(2).feedPaused = false;
+        cluster.assertConverged();
+        assertIndexHasExactlyTheStoredVectors(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void damagedCheckpointIsReplaced(int fileIndex, boolean truncated) {
+        List<List<Candidate>> expected = searchPages(2);
+        try (DiskFile file = cluster.getReplica(2)
+                .node
+                .getDisk()
+                .openFile(listCheckpointFiles(2).get(fileIndex))) {
+            if (truncated) {
+                file.truncate(file.getSizeBytes() - 1);
+            } else {
+                file.write(file.getSizeBytes() / 2, ByteBuffer.allocate(64));
+            }
+            file.sync();
+        }
+
+        restartAndLoad(2);
+
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isZero();
+        assertThat(searchPages(2)).isEqualTo(expected);
+        restartAndLoad(2);
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isOne();
+    }
+
+    @Test
+    void erasureDeletesACheckpointWithARemovedVectorAndKeepsOneWithout() {
+        TestReplica replica = cluster.getReplica(2);
+        List<String> files = listCheckpointFiles(2);
+        assertThat(files).hasSize(2);
+        eraseReplica(replica);
+        assertThat(listCheckpointFiles(2)).isEqualTo(files);
+        cluster.log.deleteDocument("w", "page0");
+        cluster.assertConverged();
+        long previousBytes = sumCheckpointBytes(2);
+
+        eraseReplica(replica);
+
+        assertThat(sumCheckpointBytes(2)).isNotEqualTo(previousBytes);
+        cluster.runFor(5000);
+        assertThat(replica.getMeter("index.checkpoints")).isEqualTo(2);
+        cluster.log.deleteWorkspace("w");
+        cluster.assertConverged();
+        cluster.runFor(100);
+        assertThat(listCheckpointFiles(2)).isEmpty();
+    }
+
+    @Test
+    void copyOfTheFilesIncludesTheCheckpoint() {
+        TestReplica replica = cluster.getReplica(2);
+
+        replica.store.getFiles(replica.database).createCheckpoint("copy");
+
+        assertThat(replica.node.getDisk().listFiles("copy/index")).hasSize(2);
+    }
+
+    private void eraseReplica(TestReplica replica) {
+        CompletableFuture<CompletableFuture<?>> started = new CompletableFuture<>();
+        replica.handle.getLoop().execute(() -> started.complete(replica.store.eraseRemovedContent()));
+        cluster.simulation.waitForResult(started.thenCompose(erased -> erased));
+    }
+
+    private List<String> listCheckpointFiles(long replicaId) {
+        TestReplica replica = cluster.getReplica(replicaId);
+        String directory = replica.handle.getDatabasePath() + "/index";
+        return replica.node.getDisk().listFiles(directory).stream()
+                .map(name -> directory + "/" + name)
+                .sorted()
+                .toList();
+    }
+
+    private long sumCheckpointBytes(long replicaId) {
+        long sizeBytes = 0;
+        for (String path : listCheckpointFiles(replicaId)) {
+            try (DiskFile file = cluster.getReplica(replicaId).node.getDisk().openFile(path)) {
+                sizeBytes += file.getSizeBytes();
+            }
+        }
+        return sizeBytes;
+    }
+
+    /** A search for more candidates than there are chunks scores one full code for each entry of the index. */
+    private void assertIndexHasExactlyTheStoredVectors(long replicaId) {
+        TestReplica replica = cluster.getReplica(replicaId);
+        double previousCount = replica.getMeter("searches.index_reranks");
+        assertThat(cluster.listHashes(replicaId, "w")).hasSize(replica.countRows(VectorTables.VECTORS));
+        assertThat(replica.getMeter("searches.index_reranks") - previousCount)
+                .isEqualTo(replica.countRows(VectorTables.VECTORS));
+    }
+
+    private boolean isFirstCandidate(String text) {
+        return cluster.searchReplica(2, createSearch("w", text, 1))
+                .getCandidates(0)
+                .getChunkHash()
+                .equals(VectorCluster.hashText(text));
+    }
+
+    @Test
     void targetOfASplitAssignsNothingEvenAfterItsSourceIsGone() {
         startTarget();
         assertThat(cluster.getReplica(3).getMeter("index.assignments")).isZero();
@@ -98,7 +238,7 @@ class IndexPersistenceTest {
         TestReplica replica = cluster.getReplica(1);
         replica.handle
                 .getLoop()
-                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isCompleted());
+                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isNotCompletedExceptionally());
 
         loadIndex(1);
 

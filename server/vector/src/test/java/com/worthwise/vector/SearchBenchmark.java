@@ -58,6 +58,7 @@ public final class SearchBenchmark {
     private static final int QUERY_COUNT = 200;
     private static final int[] RESULT_COUNTS = {10, 50, 200};
 
+    private final Disk disk;
     private final VectorCodec codec;
     private final ExtentDatabase database;
     private long sectionCacheBytes = 1 << 30;
@@ -68,7 +69,7 @@ public final class SearchBenchmark {
 
     private SearchBenchmark(Path directory, int bitCount) {
         codec = new VectorCodec(DIMENSIONS, bitCount);
-        Disk disk = new LocalDisk(directory, 256 << 20);
+        disk = new LocalDisk(directory, 256 << 20);
         database = new ExtentDatabase(
                 new ExtentContext(
                         disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, Integer.MAX_VALUE, metrics),
@@ -119,7 +120,11 @@ public final class SearchBenchmark {
             }
             SearchContext context = new SearchContext(
                     codec,
-                    new IndexCache(new IndexCache.Size(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, metrics),
+                    new IndexCache(
+                            new IndexCache.Size(Long.MAX_VALUE, Long.MAX_VALUE),
+                            Long.MAX_VALUE,
+                            Long.MAX_VALUE,
+                            metrics),
                     method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),
                     Integer.MAX_VALUE,
@@ -127,6 +132,7 @@ public final class SearchBenchmark {
                     new BuildQueue(loop, 1),
                     new BuildQueue(loop, 1),
                     loop,
+                    disk,
                     null,
                     new SystemClock(),
                     (_, defect) -> {

@@ -37,13 +37,13 @@ public record NodeResources(long machineMemoryBytes, int coreCount, int nodeCoun
     }
 
     /** Returns the options of {@code bin/node-jvm.options}, and those for {@code memoryBytes} and the share of cores. */
-    List<String> computeJavaOptions(long memoryBytes) {
+    List<String> computeJavaOptions(long memoryBytes, boolean vectorOnly) {
         List<String> options = new ArrayList<>(readDefaultOptions());
         // Load is uneven, so a node sizes its pools for four times its share of the cores.
         int activeCoreCount = Math.min(coreCount, Math.max(2, 4 * coreCount / nodeCount));
         options.add("-XX:ActiveProcessorCount=" + activeCoreCount);
         // These follow, because they can lower that count.
-        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes, activeCoreCount));
+        options.addAll(MemoryPlan.computeJavaOptions(memoryBytes, machineMemoryBytes, activeCoreCount, vectorOnly));
         options.add("-D" + ProcessEnvironment.OWN_CORE_COUNT_PROPERTY + "=" + coreCount / nodeCount);
         return options;
     }

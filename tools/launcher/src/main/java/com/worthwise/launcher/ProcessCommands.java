@@ -74,7 +74,7 @@ final class ProcessCommands {
             return new Command(
                     NodeResources.measureMachine(4)
                             .computeJavaOptions(
-                                    Math.min(MAX_EMBEDDER_MEMORY_BYTES, resources.machineMemoryBytes() / 4)),
+                                    Math.min(MAX_EMBEDDER_MEMORY_BYTES, resources.machineMemoryBytes() / 4), false),
                     EMBEDDER_MAIN_CLASS,
                     List.of(
                             "--listen",
@@ -94,7 +94,9 @@ final class ProcessCommands {
             settings = settings.with(
                     RuntimeSettings.NODE_MEMORY, (resources.computeMemoryBytes(hasVectorRole(node)) >> 20) + "MiB");
         }
-        List<String> javaOptions = resources.computeJavaOptions(MemoryPlan.resolveTotalBytes(settings));
+        List<String> javaOptions = resources.computeJavaOptions(
+                MemoryPlan.resolveTotalBytes(settings),
+                hasVectorRole(node) && node.roles().size() == 1);
         javaOptions.addAll(layout.javaOptions());
         Arrays.stream(Objects.requireNonNullElse(System.getenv("WORTHWISE_JAVA_OPTIONS"), "")
                         .split("\\s+"))

@@ -20,7 +20,7 @@ final class LocalClusterTest {
 
     @Test
     void smallestNodeSizesItsThreadPoolsForFourCores() {
-        assertThat(new NodeResources(64L << 30, 32, 3, 3).computeJavaOptions(512L << 20))
+        assertThat(new NodeResources(64L << 30, 32, 3, 3).computeJavaOptions(512L << 20, false))
                 .filteredOn(option -> option.startsWith("-XX:ActiveProcessorCount="))
                 .endsWith("-XX:ActiveProcessorCount=4");
     }
@@ -60,7 +60,7 @@ final class LocalClusterTest {
         NodeResources resources = new NodeResources(100_000L << 20, 32, 20, 5);
         assertThat(resources.computeMemoryBytes(false)).isEqualTo(3000L << 20);
         assertThat(resources.computeMemoryBytes(true)).isEqualTo(6000L << 20);
-        assertThat(resources.computeJavaOptions(1700L << 20))
+        assertThat(resources.computeJavaOptions(1700L << 20, false))
                 .contains(
                         "-XX:MaxRAMPercentage=0.5120",
                         "-XX:ActiveProcessorCount=6",

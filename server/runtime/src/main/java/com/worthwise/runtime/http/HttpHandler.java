@@ -19,7 +19,8 @@ public interface HttpHandler {
 
     /** Returns the pool that bounds the bodies of requests and responses. The server calls this once. */
     default FairPool getMemoryPool() {
-        return new FairPool(MemoryPlan.forProcess(Settings.DEFAULTS, Set.of()).getBytes(HeapBudget.REQUESTS));
+        return new FairPool(
+                MemoryPlan.forProcess(Settings.DEFAULTS, Set.of(), false).getBytes(HeapBudget.REQUESTS));
     }
 
     /**

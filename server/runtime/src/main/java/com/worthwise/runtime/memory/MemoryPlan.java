@@ -19,10 +19,21 @@ import java.util.TreeMap;
  *
  * @param settings a budget that is configured there keeps its value
  * @param offHeapBudgets those that the node's roles need
+ * @param vectorOnly true if the node has no role but {@code vector}, so that it needs little besides its indexes
  */
-public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set<OffHeapBudget> offHeapBudgets) {
+public record MemoryPlan(
+        Settings settings, long totalBytes, long heapBytes, Set<OffHeapBudget> offHeapBudgets, boolean vectorOnly) {
     private static final long MIB = 1 << 20;
     private static final double HEAP_SHARE = 0.30;
+
+    // Such a node's searches read no rows and bypass the page cache, and it has no requests or log entries on its heap.
+    private static final double VECTOR_ONLY_HEAP_SHARE = 0.12;
+    private static final double VECTOR_ONLY_STORAGE_ENGINE_SHARE = 0.04;
+    private static final double VECTOR_ONLY_INDEX_HEAP_SHARE = 0.45;
+    private static final long PREFERRED_STORAGE_ENGINE_BYTES = 96 * MIB;
+
+    /** The share of the page cache that the indexes of large workspaces may take on a node with other roles. */
+    private static final double INDEX_PAGE_CACHE_SHARE = 0.5;
     /** A small node gives the heap a larger share, up to this size. */
     private static final long PREFERRED_HEAP_BYTES = 512 * MIB;
 
@@ -48,19 +59,20 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
 
     private static final int LIMITED_CORE_COUNT = 4;
 
-    private static final long SMALL_NODE_BYTES = 3400 * MIB;
+    private static final long SMALL_HEAP_BYTES = 1020 * MIB;
     /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
     private static final long MINIMAL_NODE_BYTES = 1400 * MIB;
 
     /** Returns the plan of this process, whose heap is already fixed. */
-    public static MemoryPlan forProcess(Settings settings, Set<OffHeapBudget> offHeapBudgets) {
+    public static MemoryPlan forProcess(Settings settings, Set<OffHeapBudget> offHeapBudgets, boolean vectorOnly) {
         return new MemoryPlan(
-                settings, resolveTotalBytes(settings), Runtime.getRuntime().maxMemory(), offHeapBudgets);
+                settings, resolveTotalBytes(settings), Runtime.getRuntime().maxMemory(), offHeapBudgets, vectorOnly);
     }
 
     /** Returns the plan of a node with every role and the default heap. */
     public static MemoryPlan forTotalBytes(Settings settings, long totalBytes) {
-        return new MemoryPlan(settings, totalBytes, computeHeapBytes(totalBytes), EnumSet.allOf(OffHeapBudget.class));
+        return new MemoryPlan(
+                settings, totalBytes, computeHeapBytes(totalBytes, false), EnumSet.allOf(OffHeapBudget.class), false);
     }
 
     /** Returns {@code node.memory}, which is at most and by default the memory of the machine or container. */
@@ -70,21 +82,21 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
                 ProcessResources.getMachineMemoryBytes(), configuredBytes > 0 ? configuredBytes : Long.MAX_VALUE);
     }
 
-    public static long computeHeapBytes(long totalBytes) {
+    public static long computeHeapBytes(long totalBytes, boolean vectorOnly) {
         long maxBytes = Math.min(
                 (long) (MAX_HEAP_SHARE * totalBytes), totalBytes - MIN_OVERHEAD_BYTES - REDUCED_OFF_HEAP_BYTES);
         long smallNodeBytes = Math.clamp(maxBytes, MIN_HEAP_BYTES, PREFERRED_HEAP_BYTES);
-        return Math.max(smallNodeBytes, (long) (HEAP_SHARE * totalBytes));
+        return Math.max(smallNodeBytes, (long) ((vectorOnly ? VECTOR_ONLY_HEAP_SHARE : HEAP_SHARE) * totalBytes));
     }
 
     /** Returns the JVM options for a node of {@code totalBytes} and {@code coreCount}, on a machine of {@code machineBytes}. */
-    public static List<String> computeJavaOptions(long totalBytes, long machineBytes, int coreCount) {
+    public static List<String> computeJavaOptions(
+            long totalBytes, long machineBytes, int coreCount, boolean vectorOnly) {
+        long heapBytes = computeHeapBytes(totalBytes, vectorOnly);
         // A percentage, so that either -Xmx or MaxRAMPercentage in WORTHWISE_JAVA_OPTIONS overrides it.
         String heapOption = String.format(
-                Locale.ROOT,
-                "-XX:MaxRAMPercentage=%.4f",
-                Math.min(100, 100.0 * computeHeapBytes(totalBytes) / machineBytes));
-        if (!isSmallNode(totalBytes)) {
+                Locale.ROOT, "-XX:MaxRAMPercentage=%.4f", Math.min(100, 100.0 * heapBytes / machineBytes));
+        if (!isSmallHeap(heapBytes)) {
             return List.of(heapOption);
         }
         // More threads would only wait for each other on so small a heap, and each compiler thread needs native memory.
@@ -118,8 +130,8 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
         return options;
     }
 
-    static boolean isSmallNode(long totalBytes) {
-        return totalBytes < SMALL_NODE_BYTES;
+    static boolean isSmallHeap(long heapBytes) {
+        return heapBytes < SMALL_HEAP_BYTES;
     }
 
     public long getBytes(HeapBudget budget) {
@@ -128,13 +140,33 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
         if (budget != HeapBudget.INDEX_CACHE) {
             return configuredBytes >= 0 ? configuredBytes : Math.min(budget.maxBytes, getShareBytes(budget));
         }
-        return configuredBytes > 0 ? configuredBytes : getShareBytes(budget) + getUnassignedBytes();
+        return configuredBytes > 0
+                ? configuredBytes
+                : Math.max(
+                        getShareBytes(budget) + getUnassignedBytes(),
+                        vectorOnly ? (long) (VECTOR_ONLY_INDEX_HEAP_SHARE * heapBytes) : 0);
     }
 
     /** Returns 0 for a budget that the node's roles do not need. */
     public long getBytes(OffHeapBudget budget) {
         int totalWeight = offHeapBudgets.stream().mapToInt(used -> used.weight).sum();
-        return offHeapBudgets.contains(budget) ? getOffHeapBytes() * budget.weight / totalWeight : 0;
+        long weightedBytes = offHeapBudgets.contains(budget) ? getOffHeapBytes() * budget.weight / totalWeight : 0;
+        if (!vectorOnly || weightedBytes == 0) {
+            return weightedBytes;
+        }
+        if (budget == OffHeapBudget.VECTOR_CODES) {
+            return getOffHeapBytes() - getBytes(OffHeapBudget.STORAGE_ENGINE);
+        }
+        return Math.min(weightedBytes, Math.max(PREFERRED_STORAGE_ENGINE_BYTES, (long)
+                (VECTOR_ONLY_STORAGE_ENGINE_SHARE * getOffHeapBytes())));
+    }
+
+    /** Returns {@link OffHeapBudget#VECTOR_CODES} and the part of the page cache that the indexes of large workspaces may take. */
+    public long getMaxIndexBytes() {
+        double pageCacheBytes =
+                settings.get(RuntimeSettings.STORAGE_MEMORY) > 0 ? 0 : Math.max(0, getFreeBytes() - getOffHeapBytes());
+        return getBytes(OffHeapBudget.VECTOR_CODES)
+                + (long) ((vectorOnly ? 1 : INDEX_PAGE_CACHE_SHARE) * pageCacheBytes);
     }
 
     /** Returns the settings with the planned value of every budget that has a setting. */
@@ -157,15 +189,21 @@ public record MemoryPlan(Settings settings, long totalBytes, long heapBytes, Set
         for (OffHeapBudget budget : OffHeapBudget.values()) {
             text.append(' ').append(budget).append('=').append(getBytes(budget) / MIB);
         }
+        text.append(" max_indexes=")
+                .append(offHeapBudgets.contains(OffHeapBudget.VECTOR_CODES) ? getMaxIndexBytes() / MIB : 0);
         return text.toString().toLowerCase(Locale.ROOT);
     }
 
     private long getOffHeapBytes() {
         long configuredBytes = settings.get(RuntimeSettings.STORAGE_MEMORY);
-        double freeBytes = (1 - OVERHEAD_SHARE) * totalBytes - heapBytes - FIXED_OVERHEAD_BYTES;
+
         long minBytes =
                 Math.clamp(totalBytes - heapBytes - MIN_OVERHEAD_BYTES, REDUCED_OFF_HEAP_BYTES, MIN_OFF_HEAP_BYTES);
-        return configuredBytes > 0 ? configuredBytes : Math.max(minBytes, (long) (OFF_HEAP_SHARE * freeBytes));
+        return configuredBytes > 0 ? configuredBytes : Math.max(minBytes, (long) (OFF_HEAP_SHARE * getFreeBytes()));
+    }
+
+    private double getFreeBytes() {
+        return (1 - OVERHEAD_SHARE) * totalBytes - heapBytes - FIXED_OVERHEAD_BYTES;
     }
 
     private long getShareBytes(HeapBudget budget) {

@@ -33,7 +33,8 @@ public final class NativeHeapTrimmer {
 
     /** Starts a daemon thread if the node is small and its C library is glibc. */
     public static void startTrimming(MemoryPlan plan) {
-        if (MALLOC_TRIM != null && MemoryPlan.isSmallNode(plan.totalBytes())) {
+        if (MALLOC_TRIM != null
+                && MemoryPlan.isSmallHeap(MemoryPlan.computeHeapBytes(plan.totalBytes(), plan.vectorOnly()))) {
             NativeHeapTrimmer trimmer = new NativeHeapTrimmer(
                     plan.totalBytes(),
                     () -> ProcessResources.readAnonymousBytes().orElse(0),

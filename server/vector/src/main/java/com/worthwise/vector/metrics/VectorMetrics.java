@@ -27,6 +27,9 @@ public final class VectorMetrics extends ExtentMetrics {
     public final Counter indexTrainings;
     public final Counter indexAssignments;
     public final Counter indexEvictions;
+    public final Counter indexCheckpoints;
+    public final Counter indexCheckpointBytes;
+    public final Counter indexRestores;
     public final AtomicLong pendingChunks = new AtomicLong();
     public final AtomicLong rejectedChunks = new AtomicLong();
     public final AtomicLong provisionalChunks = new AtomicLong();
@@ -56,6 +59,9 @@ public final class VectorMetrics extends ExtentMetrics {
         residualPlaneLoads = registerCounter("index.plane_loads", "Passes that added residual planes to an index");
         indexTrainings = registerCounter("index.trainings", "Codebooks that were trained for workspace indexes");
         indexAssignments = registerCounter("index.assignments", "Vectors whose nearest centroids were searched for");
+        indexCheckpoints = registerCounter("index.checkpoints", "Passes that wrote the checkpoint of an index");
+        indexCheckpointBytes = registerCounter("index.checkpoint_bytes", "Bytes that those passes wrote");
+        indexRestores = registerCounter("index.restores", "Indexes that were loaded from their checkpoints");
         indexEvictions = registerCounter("index.evictions", "Evictions of a workspace's index");
         registerGauge("chunks.pending", "Chunks without a vector", pendingChunks);
         registerGauge("chunks.rejected", "Chunks that the embedder refuses in every form", rejectedChunks);

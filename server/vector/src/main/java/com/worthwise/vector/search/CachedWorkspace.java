@@ -6,24 +6,31 @@ import com.worthwise.index.Codebook;
 import com.worthwise.index.Shortlist;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds one {@link WorkspaceIndex}, renews its codebook, and keeps it within the node's memory budget. Methods run on
  * the replica's loop, except for the getters, {@link #recordSearch} and {@link #dropIndex}.
  */
 final class CachedWorkspace {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CachedWorkspace.class);
+
     /** The size from which a workspace is loaded without a search. */
     static final int ESSENTIAL_CHUNK_COUNT = 48 * VectorRows.SAMPLE_INTERVAL;
 
-    private static final int TYPICAL_HEAP_BYTES_PER_CHUNK = 18;
+    private static final int TYPICAL_HEAP_BYTES_PER_CHUNK = 12;
+    private static final int TYPICAL_TABLE_BYTES_PER_CHUNK = 6;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
     /** Each write lock stalls searches, so changes collect for this long. */
@@ -36,6 +43,8 @@ final class CachedWorkspace {
     private final IndexCache cache;
     private final ReplicaHandle replica;
     private final IndexPersistence persistence;
+    private final CheckpointFiles checkpointFiles;
+    private final CheckpointWriter checkpointWriter;
     private final ByteString workspaceKey;
     private final Consumer<CachedWorkspace> dropListener;
     private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::dropIndex);
@@ -60,12 +69,20 @@ final class CachedWorkspace {
             SearchContext context,
             ReplicaHandle replica,
             CodebookStore codebooks,
+            CheckpointFiles checkpointFiles,
             ByteString workspaceKey,
             Consumer<CachedWorkspace> dropListener) {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
         persistence = new IndexPersistence(context, replica, codebooks, workspaceKey);
+        this.checkpointFiles = checkpointFiles;
+        checkpointWriter = new CheckpointWriter(
+                context,
+                replica,
+                checkpointFiles,
+                workspaceKey,
+                () -> Optional.ofNullable(index).ifPresent(this::scheduleDueWork));
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
     }
@@ -107,22 +124,30 @@ final class CachedWorkspace {
         return reservedSize;
     }
 
+    /** Returns the bytes outside the heap of the index with one residual plane, whether or not it has them. */
+    long getRequiredBytes() {
+        return reservedSize.nativeBytes() + reservedChunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
+    }
+
     /** Loads about {@code chunkCount} vectors in the background. */
     void startLoad(long chunkCount) {
         reserveMemory(
                 chunkCount,
                 new IndexCache.Size(
                         chunkCount * TYPICAL_HEAP_BYTES_PER_CHUNK,
-                        chunkCount * CodeIndex.estimateNativeEntryBytes(context.codec())));
+                        chunkCount
+                                * (CodeIndex.estimateNativeEntryBytes(context.codec())
+                                        + TYPICAL_TABLE_BYTES_PER_CHUNK)));
         submitBuild(
                 context.loadQueue(),
                 builder -> persistence.findCodebook(
-                        builder, reservedChunkCount, (codebook, source) -> loadIndex(builder, codebook, source)));
+                        builder, reservedChunkCount, (_, source) -> findCheckpoint(builder, source)));
     }
 
     /** Applies the new {@code row} of a document, or its deletion if that is null. */
     void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
         persistence.recordDocumentChange();
+        checkpointWriter.recordDocumentChange();
         WorkspaceIndex current = index;
         if (current != null) {
             current.applyDocument(key, row, addedHashes, age);
@@ -134,7 +159,7 @@ final class CachedWorkspace {
         addedCountSinceTraining++;
         WorkspaceIndex current = index;
         if (current != null) {
-            persistence.recordNewAssignments(1);
+            recordNewAssignments(1);
             current.applyVector(key, value, provisional, documentRow, age);
             scheduleDueWork(current);
         }
@@ -146,6 +171,15 @@ final class CachedWorkspace {
         WorkspaceIndex current = index;
         if (current != null) {
             scheduleDueWork(current);
+        }
+        return deleted;
+    }
+
+    /** Returns true if the checkpoint must be deleted, because of removed vectors or because its codebook is. Another one follows. */
+    boolean eraseCheckpoint(boolean codebookDeleted) {
+        boolean deleted = codebookDeleted || checkpointWriter.mayHoldRemovedEntries();
+        if (deleted) {
+            checkpointWriter.discardCheckpoint();
         }
         return deleted;
     }
@@ -166,14 +200,11 @@ final class CachedWorkspace {
                 return;
             }
             dropped = true;
+            checkpointWriter.cancelPass();
             cache.releaseMemory(reservation);
             dropListener.accept(this);
             releaseBuild();
-            WorkspaceIndex current = index;
-            if (current != null) {
-                Objects.requireNonNull(planeLoader).close();
-                context.loadQueue().getExecutor().execute(current::close);
-            }
+            closeIndex();
         }
     }
 
@@ -195,7 +226,7 @@ final class CachedWorkspace {
     private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
         building = true;
         IndexBuilder builder = new IndexBuilder(
-                replica, workspaceKey, queue, () -> dropped, persistence::recordNewAssignments, this::handleFailure);
+                replica, workspaceKey, queue, () -> dropped, this::recordNewAssignments, this::handleFailure);
         synchronized (cache) {
             if (!dropped) {
                 queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));
@@ -208,33 +239,94 @@ final class CachedWorkspace {
         context.rebuildQueue().finishBuild(this);
     }
 
+    private void findCheckpoint(IndexBuilder builder, AssignmentSource source) {
+        CodebookVersion version = Objects.requireNonNull(persistence.getVersion());
+        builder.computeValue(() -> CheckpointLoader.hasCheckpoint(checkpointFiles, workspaceKey, version), found -> {
+            if (found) {
+                restoreIndex(builder, version, source);
+            } else {
+                loadIndex(builder, version.codebook(), source);
+            }
+        });
+    }
+
+    private void restoreIndex(IndexBuilder builder, CodebookVersion version, AssignmentSource source) {
+        WorkspaceIndex created = createIndex(version.codebook());
+        if (created == null) {
+            return;
+        }
+        CheckpointLoader loader = new CheckpointLoader(builder, checkpointFiles, created, version);
+        loader.startLoad(() -> growReservation(created.getStatistics().size()), () -> {
+            DiskException damage = loader.getDamage();
+            if (damage == null) {
+                context.metrics().indexRestores.increment();
+                finishLoad(created, loader.isPlaneComplete());
+            } else {
+                LOGGER.warn(
+                        "an index is loaded from its vectors, because its checkpoint cannot be read: replicaId={} cause={}",
+                        replica.getReplicaId(),
+                        damage.getMessage());
+                loadIndex(builder, version.codebook(), source);
+            }
+        });
+    }
+
     private void loadIndex(IndexBuilder builder, Codebook codebook, AssignmentSource source) {
+        WorkspaceIndex created = createIndex(codebook);
+        if (created != null) {
+            checkpointWriter.discardCheckpoint();
+            builder.loadIndex(
+                    created,
+                    source,
+                    () -> growReservation(created.getStatistics().size()),
+                    () -> finishLoad(created, true));
+        }
+    }
+
+    /** Replaces the index by an empty one, or returns null if the workspace was dropped. */
+    private @Nullable WorkspaceIndex createIndex(Codebook codebook) {
         synchronized (cache) {
             if (dropped) {
-                return;
+                return null;
             }
-            index = new WorkspaceIndex(
+            closeIndex();
+            WorkspaceIndex created = new WorkspaceIndex(
                     workspaceKey,
                     codebook,
                     context.clusteringThreshold(),
                     task -> replica.runOnExecutor(context.encodingExecutor(), task),
                     this::handleFailure);
-            planeLoader = new ResidualPlaneLoader(context, replica, workspaceKey, index);
+            ResidualPlaneLoader loader =
+                    new ResidualPlaneLoader(context, replica, workspaceKey, created, this::isEssential);
+            planeLoader = loader;
+            index = created;
+            loader.prepareLoad(reservedChunkCount);
+            return created;
         }
-        WorkspaceIndex created = Objects.requireNonNull(index);
-        if (isEssential()) {
-            Objects.requireNonNull(planeLoader).prepareLoad(reservedChunkCount);
+    }
+
+    private void closeIndex() {
+        WorkspaceIndex current = index;
+        if (current != null) {
+            Objects.requireNonNull(planeLoader).close();
+            context.loadQueue().getExecutor().execute(current::close);
         }
-        builder.loadIndex(
-                created, source, () -> growReservation(created.getStatistics().size()), () -> {
-                    context.metrics().indexLoads.increment();
-                    Objects.requireNonNull(planeLoader).finishLoad();
-                    finishBuild(created);
-                });
+    }
+
+    private void finishLoad(WorkspaceIndex created, boolean planesComplete) {
+        context.metrics().indexLoads.increment();
+        Objects.requireNonNull(planeLoader).finishLoad(planesComplete);
+        finishBuild(created);
+    }
+
+    private void recordNewAssignments(long count) {
+        context.metrics().indexAssignments.increment((double) count);
+        checkpointWriter.recordUnsavedEntries(count);
     }
 
     private void renewCodebook(IndexBuilder builder, WorkspaceIndex current) {
         addedCountSinceTraining = 0;
+        checkpointWriter.discardCheckpoint();
         persistence.trainCodebook(
                 builder,
                 reservedChunkCount,
@@ -272,7 +364,10 @@ final class CachedWorkspace {
         if (persistence.isErased() || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount())) {
             submitBuild(context.rebuildQueue(), builder -> renewCodebook(builder, current));
         } else {
-            persistence.saveAssignmentsIfDue(current, () -> dropped);
+            CodebookVersion version = persistence.getVersion();
+            if (version != null && version.isStorable()) {
+                checkpointWriter.startPassIfDue(current, version);
+            }
         }
     }
 
@@ -305,7 +400,8 @@ final class CachedWorkspace {
             }
             reservedChunkCount = chunkCount;
             reservedSize = size;
-            if (!cache.reserveMemory(reservation, isEssential(), size)) {
+            if (!cache.reserveMemory(
+                    reservation, isEssential() ? IndexCache.Priority.ESSENTIAL : IndexCache.Priority.EVICTABLE, size)) {
                 refused = true;
                 dropIndex();
             }

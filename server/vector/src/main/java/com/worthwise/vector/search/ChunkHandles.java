@@ -22,7 +22,6 @@ record ChunkHandles(LongArrayList documentHashes, IntArrayList chunkTags) {
         chunkTags.add(ChunkReader.getChunkTag(hash));
     }
 
-    /** The result is part of the storage format. */
     long hashHandle(int index) {
         return hashHandle(documentHashes.getLong(index), chunkTags.getInt(index));
     }

@@ -3,8 +3,6 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,7 +11,7 @@ import java.util.Map;
  *
  * <p>Users can choose document IDs with equal 64-bit hashes, so keys and accesses are compared by cryptographic hashes.
  */
-final class DocumentIds {
+final class DocumentIds implements AutoCloseable {
     static final int ABSENT = 0;
 
     // The fields of a document. The last two take two elements each.
@@ -22,17 +20,31 @@ final class DocumentIds {
     private static final int ACCESS_DIGEST = 3;
     private static final int FIELD_COUNT = 5;
 
-    private static final int MAP_ENTRY_BYTES = 26;
+    private static final int COLLISION_HEAP_BYTES = 80;
 
-    private final Long2IntOpenHashMap idsByDocumentHash = new Long2IntOpenHashMap();
+    private final DocumentTable table = new DocumentTable(FIELD_COUNT);
 
     /** The documents whose hash was taken when they were added. */
     private final Map<ChunkHash, Integer> collidingIdsByKeyDigest = new HashMap<>();
 
-    private final LongArrayList fields = new LongArrayList();
+    /** What the table keeps of a document. */
+    record Identity(long documentHash, ChunkHash keyDigest, ChunkHash accessDigest) {
+        Identity(ByteString documentKey, ByteString encodedAccess) {
+            this(ChunkReader.getDocumentHash(documentKey), computeDigest(documentKey), computeDigest(encodedAccess));
+        }
+    }
 
     long estimateHeapBytes() {
-        return (long) fields.size() / FIELD_COUNT * (MAP_ENTRY_BYTES + FIELD_COUNT * Long.BYTES);
+        return (long) COLLISION_HEAP_BYTES * collidingIdsByKeyDigest.size();
+    }
+
+    long getNativeBytes() {
+        return table.getNativeBytes();
+    }
+
+    @Override
+    public void close() {
+        table.close();
     }
 
     /** Returns the ID of {@code documentKey}, or {@link #ABSENT}. */
@@ -46,42 +58,40 @@ final class DocumentIds {
 
     /** Returns the ID of a document with {@code documentHash}, or {@link #ABSENT}. It can miss one that had a collision. */
     int findAnyId(long documentHash) {
-        return idsByDocumentHash.get(documentHash);
+        return table.findId(documentHash);
     }
 
     long getDocumentHash(int documentId) {
-        return fields.getLong(documentId * FIELD_COUNT + DOCUMENT_HASH);
+        return table.getField(documentId, DOCUMENT_HASH);
     }
 
     boolean hasAccess(int documentId, ByteString encodedAccess) {
         return getDigest(documentId, ACCESS_DIGEST).equals(computeDigest(encodedAccess));
     }
 
-    /** {@code documentKey} must have no ID. */
-    void addDocument(ByteString documentKey, int documentId, ByteString encodedAccess) {
-        long documentHash = ChunkReader.getDocumentHash(documentKey);
-        ChunkHash keyDigest = computeDigest(documentKey);
-        ChunkHash accessDigest = computeDigest(encodedAccess);
-        if (idsByDocumentHash.putIfAbsent(documentHash, documentId) != ABSENT) {
+    /** The document must have no ID. */
+    void addDocument(Identity identity, int documentId) {
+        ChunkHash keyDigest = identity.keyDigest;
+        table.setFields(
+                documentId,
+                identity.documentHash,
+                keyDigest.high(),
+                keyDigest.low(),
+                identity.accessDigest.high(),
+                identity.accessDigest.low());
+        if (!table.addKey(documentId)) {
             collidingIdsByKeyDigest.put(keyDigest, documentId);
         }
-        while (fields.size() < (documentId + 1) * FIELD_COUNT) {
-            fields.add(0);
-        }
-        fields.setElements(
-                documentId * FIELD_COUNT,
-                new long[] {documentHash, keyDigest.high(), keyDigest.low(), accessDigest.high(), accessDigest.low()});
     }
 
     void removeDocument(int documentId) {
-        if (!idsByDocumentHash.remove(getDocumentHash(documentId), documentId)) {
+        if (!table.removeKey(documentId)) {
             collidingIdsByKeyDigest.remove(getDigest(documentId, KEY_DIGEST));
         }
     }
 
     private ChunkHash getDigest(int documentId, int field) {
-        int index = documentId * FIELD_COUNT + field;
-        return new ChunkHash(fields.getLong(index), fields.getLong(index + 1));
+        return new ChunkHash(table.getField(documentId, field), table.getField(documentId, field + 1));
     }
 
     private static ChunkHash computeDigest(ByteString bytes) {

@@ -6,30 +6,21 @@ import com.worthwise.index.Codebook;
 import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.runtime.disk.DatabaseReader;
-import com.worthwise.vector.pending.PendingDocument;
-import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of consecutive documents of one workspace, from one snapshot. Its tasks encode the vectors. */
 final class IndexBatch implements StagedComputation {
     private static final int VECTORS_PER_TASK = 256;
-    private static final int MAX_DOCUMENT_BYTES = 4 << 20;
 
-    final List<Map.Entry<byte[], byte[]>> documents = new ArrayList<>();
+    final DocumentBatch documents;
     final List<Map.Entry<byte[], byte[]>> vectors = new ArrayList<>();
-
-    /** The keys of the provisional ones among {@link #vectors}. */
-    final List<byte[]> provisionalKeys = new ArrayList<>();
 
     /** One for each of {@link #vectors}, after the tasks have run. */
     final EncodedEntry[] entries;
@@ -45,57 +36,17 @@ final class IndexBatch implements StagedComputation {
     IndexBatch(
             DatabaseReader snapshot, ByteString workspaceKey, byte[] startKey, int maxChunkCount, Codebook codebook) {
         this.codebook = codebook;
-        byte[] endKey = VectorTables.getPrefixEnd(workspaceKey);
-        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.DOCUMENTS, startKey, endKey)) {
-            boolean hasRow = cursor.advance();
-            for (int chunkCount = 0, sizeBytes = 0;
-                    hasRow && chunkCount < maxChunkCount && sizeBytes < MAX_DOCUMENT_BYTES;
-                    hasRow = cursor.advance()) {
-                byte[] row = cursor.getValue();
-                documents.add(Map.entry(cursor.getKey(), row));
-                chunkCount += Math.max(1, new DocumentRow(row).getSlotCount());
-                sizeBytes += row.length;
-            }
-            nextKey = hasRow ? cursor.getKey() : null;
-        }
-        byte[] batchEndKey = nextKey == null ? endKey : nextKey;
-        Set<ByteBuffer> excludedKeys = listKeysWithoutStoredVector(snapshot, startKey, batchEndKey);
-        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.VECTORS, startKey, batchEndKey)) {
+        documents = new DocumentBatch(snapshot, workspaceKey, startKey, maxChunkCount);
+        nextKey = documents.nextKey;
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.VECTORS, startKey, documents.endKey)) {
             while (cursor.advance()) {
-                if (excludedKeys.isEmpty() || !excludedKeys.contains(ByteBuffer.wrap(cursor.getKey()))) {
-                    vectors.add(Map.entry(cursor.getKey(), cursor.getValue()));
+                byte[] key = cursor.getKey();
+                if (documents.hasVector(key)) {
+                    vectors.add(Map.entry(key, cursor.getValue()));
                 }
             }
         }
-        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.PROVISIONAL, startKey, batchEndKey)) {
-            while (cursor.advance()) {
-                provisionalKeys.add(cursor.getKey());
-            }
-        }
         entries = new EncodedEntry[vectors.size()];
-    }
-
-    /**
-     * Returns the keys of the pending and rejected chunks. If such a chunk has returned to its document, a segment can still
-     * hold its earlier vector. Any merge can drop that one, so the index must not have it.
-     */
-    private static Set<ByteBuffer> listKeysWithoutStoredVector(
-            DatabaseReader snapshot, byte[] startKey, byte[] endKey) {
-        Set<ByteBuffer> keys = new HashSet<>();
-        try (DatabaseReader.Cursor pending = snapshot.openCursor(VectorTables.PENDING, startKey, endKey);
-                DatabaseReader.Cursor rejected = snapshot.openCursor(VectorTables.REJECTED, startKey, endKey)) {
-            while (pending.advance()) {
-                ByteString documentKey = ByteString.copyFrom(pending.getKey());
-                PendingDocument.decodeRow(documentKey, pending.getValue()).getChunks().stream()
-                        .filter(chunk -> !chunk.isRetry())
-                        .forEach(
-                                chunk -> keys.add(ByteBuffer.wrap(VectorRows.createKey(documentKey, chunk.getHash()))));
-            }
-            while (rejected.advance()) {
-                keys.add(ByteBuffer.wrap(rejected.getKey()));
-            }
-        }
-        return keys;
     }
 
     @Override

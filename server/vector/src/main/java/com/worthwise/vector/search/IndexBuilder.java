@@ -119,7 +119,7 @@ record IndexBuilder(
         });
     }
 
-    private void readSnapshot(Consumer<DatabaseReader> reader) {
+    void readSnapshot(Consumer<DatabaseReader> reader) {
         Database.Snapshot snapshot = replica.getDatabase().createPrefixSnapshot(workspaceKey.toByteArray());
         runStep(() -> {
             try (snapshot) {
@@ -129,7 +129,7 @@ record IndexBuilder(
     }
 
     /** Runs the tasks of each stage in parallel. The last one to finish starts the next stage. */
-    private void runStages(StagedComputation computation, Runnable onCompletion) {
+    void runStages(StagedComputation computation, Runnable onCompletion) {
         List<Runnable> tasks = computation.createNextTasks();
         if (tasks.isEmpty()) {
             onCompletion.run();
@@ -158,7 +158,7 @@ record IndexBuilder(
         });
     }
 
-    private void continueOnLoop(Runnable task) {
+    void continueOnLoop(Runnable task) {
         replica.getLoop().execute(() -> {
             if (!isCancelled.getAsBoolean()) {
                 task.run();

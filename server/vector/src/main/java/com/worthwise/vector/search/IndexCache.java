@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * The memory budget of all workspace indexes of a node. Thread-safe. The index of a workspace that is too large to scan
- * is essential. Only one of over twice its size evicts it, so that evictions cannot form a cycle.
+ * The memory budget of all workspace indexes of a node. Thread-safe. A reservation evicts those of lower priorities. An essential
+ * one also evicts other essential ones of under half its size, so that evictions cannot form a cycle.
  */
 public final class IndexCache {
     /** An amount of memory on and outside the heap. */
@@ -24,6 +24,16 @@ public final class IndexCache {
         }
     }
 
+    /** In ascending order. */
+    enum Priority {
+        /** The index of a workspace that searches could scan instead. It also evicts the least recently used of its kind. */
+        EVICTABLE,
+        /** The first residual plane of an index, without which each search reads five times as many records. */
+        PLANE,
+        /** The lists and the document table of a workspace that is too large to scan. */
+        ESSENTIAL
+    }
+
     /** One use of memory. {@code evictionAction} runs under the cache's lock. */
     static final class Reservation {
         private final Runnable evictionAction;
@@ -35,20 +45,29 @@ public final class IndexCache {
     }
 
     private final Size capacity;
+    private final long maxEvictableNativeBytes;
     private final long maxTotalBytes;
     private final VectorMetrics metrics;
 
     /** The least recently used first. */
     private final SequencedSet<Reservation> evictable = new LinkedHashSet<>();
 
+    private final SequencedSet<Reservation> planes = new LinkedHashSet<>();
     private final SequencedSet<Reservation> essentials = new LinkedHashSet<>();
 
     private volatile Size used = Size.ZERO;
 
-    public IndexCache(Size capacity, long maxTotalBytes, VectorMetrics metrics) {
+    /** An evictable reservation is granted only while all indexes together stay within {@code maxEvictableNativeBytes}. */
+    public IndexCache(Size capacity, long maxEvictableNativeBytes, long maxTotalBytes, VectorMetrics metrics) {
+        this.maxEvictableNativeBytes = maxEvictableNativeBytes;
         this.capacity = capacity;
         this.maxTotalBytes = maxTotalBytes;
         this.metrics = metrics;
+    }
+
+    /** Returns the bytes that the indexes of large workspaces may take. */
+    public long getCapacityBytes() {
+        return Math.min(capacity.nativeBytes, maxTotalBytes);
     }
 
     public long getUsedNativeBytes() {
@@ -56,21 +75,24 @@ public final class IndexCache {
     }
 
     /** Sets the size of {@code reservation}. Returns false, with it released, if evictions cannot free enough. */
-    synchronized boolean reserveMemory(Reservation reservation, boolean essential, Size size) {
+    synchronized boolean reserveMemory(Reservation reservation, Priority priority, Size size) {
         releaseMemory(reservation);
-        if (!canReserve(essential, size)) {
+        if (!canReserve(priority, size)) {
             return false;
         }
-        while (!isWithinCapacity(used.addSize(size, 1))) {
+        while (!isWithinCapacity(used.addSize(size, 1), priority)) {
             Reservation victim = evictable.isEmpty()
-                    ? Collections.min(essentials, Comparator.comparingLong(other -> other.size.getTotalBytes()))
+                    ? Collections.min(
+                            planes.isEmpty() ? essentials : planes,
+                            Comparator.comparingLong(other -> other.size.getTotalBytes()))
                     : evictable.getFirst();
             releaseMemory(victim);
             victim.evictionAction.run();
             metrics.indexEvictions.increment();
         }
         reservation.size = size;
-        (essential ? essentials : evictable).add(reservation);
+        (priority == Priority.ESSENTIAL ? essentials : priority == Priority.PLANE ? planes : evictable)
+                .add(reservation);
         addUsedSize(size, 1);
         return true;
     }
@@ -83,24 +105,37 @@ public final class IndexCache {
 
     synchronized void releaseMemory(Reservation reservation) {
         evictable.remove(reservation);
+        planes.remove(reservation);
         essentials.remove(reservation);
         addUsedSize(reservation.size, -1);
         reservation.size = Size.ZERO;
     }
 
-    synchronized boolean canReserve(boolean essential, Size size) {
+    synchronized boolean hasFreeMemory(Size size) {
+        return isWithinCapacity(used.addSize(size, 1), Priority.EVICTABLE);
+    }
+
+    synchronized boolean isGranted(Reservation reservation) {
+        return reservation.size.getTotalBytes() > 0;
+    }
+
+    synchronized boolean canReserve(Priority priority, Size size) {
         Size required = size;
+        boolean essential = priority == Priority.ESSENTIAL;
+        for (Reservation other : planes) {
+            required = essential ? required : required.addSize(other.size, 1);
+        }
         for (Reservation other : essentials) {
             if (!essential || 2 * other.size.getTotalBytes() >= size.getTotalBytes()) {
                 required = required.addSize(other.size, 1);
             }
         }
-        return isWithinCapacity(required);
+        return isWithinCapacity(required, priority);
     }
 
-    private boolean isWithinCapacity(Size size) {
+    private boolean isWithinCapacity(Size size, Priority priority) {
         return size.heapBytes <= capacity.heapBytes
-                && size.nativeBytes <= capacity.nativeBytes
+                && size.nativeBytes <= (priority == Priority.EVICTABLE ? maxEvictableNativeBytes : capacity.nativeBytes)
                 && size.getTotalBytes() <= maxTotalBytes;
     }
 

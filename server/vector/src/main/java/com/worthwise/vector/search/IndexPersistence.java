@@ -6,18 +6,14 @@ import com.worthwise.index.CodebookTrainer;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.GetCodebookResponse;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds or trains the codebook of one index, and stores it with its assignments for as long as erasure allows. A centroid
+ * Finds or trains the codebook of one index, and stores it for as long as erasure allows. A centroid
  * can equal a removed vector. Methods run on the replica's loop, except for {@link #getVersion}.
  */
 final class IndexPersistence {
-    /** Assignments are saved once the entries divided by this lack a stored one, which bounds the bytes written for each. */
-    private static final int UNSAVED_DIVISOR = 8;
-
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final CodebookStore codebooks;
@@ -33,8 +29,6 @@ final class IndexPersistence {
     private boolean erased;
 
     private boolean training;
-    private boolean saving;
-    private long unsavedCount;
 
     IndexPersistence(SearchContext context, ReplicaHandle replica, CodebookStore codebooks, ByteString workspaceKey) {
         this.context = context;
@@ -57,11 +51,6 @@ final class IndexPersistence {
         mayHaveRemovedVectors = true;
     }
 
-    void recordNewAssignments(long count) {
-        context.metrics().indexAssignments.increment((double) count);
-        unsavedCount += count;
-    }
-
     /** Uses the stored codebook, else a peer's, else trains one. Each must suit about {@code chunkCount} chunks. */
     void findCodebook(IndexBuilder builder, long chunkCount, BiConsumer<Codebook, AssignmentSource> onResult) {
         builder.computeValue(() -> parseCodebook(codebooks.readCodebook(workspaceKey), chunkCount), stored -> {
@@ -69,7 +58,7 @@ final class IndexPersistence {
                 fetchCodebook(builder, chunkCount, onResult);
             } else {
                 version = erased ? stored.withIntactAt(CodebookVersion.NOT_STORABLE) : stored;
-                onResult.accept(stored.codebook(), new AssignmentStore(replica, workspaceKey, stored));
+                onResult.accept(stored.codebook(), AssignmentSource.NONE);
             }
         });
     }
@@ -106,26 +95,6 @@ final class IndexPersistence {
         return false;
     }
 
-    /** {@code index} must be loaded, with all entries in the lists of the newest codebook. */
-    void saveAssignmentsIfDue(WorkspaceIndex index, BooleanSupplier isDropped) {
-        CodebookVersion saved = version;
-        if (saving
-                || saved == null
-                || !saved.isStorable()
-                || unsavedCount <= index.getStatistics().entryCount() / UNSAVED_DIVISOR) {
-            return;
-        }
-        saving = true;
-        unsavedCount = 0;
-        new AssignmentStore(replica, workspaceKey, saved)
-                .saveAssignments(index, () -> isDropped.getAsBoolean() || !isStored(saved), () -> saving = false);
-    }
-
-    private boolean isStored(CodebookVersion other) {
-        CodebookVersion current = version;
-        return current != null && current.isStorable() && current.fingerprint() == other.fingerprint();
-    }
-
     private void fetchCodebook(IndexBuilder builder, long chunkCount, BiConsumer<Codebook, AssignmentSource> onResult) {
         new PeerIndexes(replica, context.transport(), workspaceKey)
                 .fetchCodebook((response, source) ->
@@ -138,7 +107,7 @@ final class IndexPersistence {
                             } else {
                                 replaceCodebook(
                                         fetched, !erased && fetched.isStorable() && codebooks.acceptsPeerCodebooks());
-                                unsavedCount += chunkCount;
+
                                 onResult.accept(fetched.codebook(), source);
                             }
                         }));

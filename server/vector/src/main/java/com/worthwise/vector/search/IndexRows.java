@@ -14,7 +14,7 @@ enum IndexRows {
     HEADER(1),
     /** At the offset of a part of the codebook's bytes: that part. */
     CODEBOOK(2),
-    /** At a block's last document hash: the codebook's fingerprint, then handle hash (8) and assignment (4) of each chunk. */
+    /** Only releases before 0.2.0 wrote these rows. They are deleted together with their codebook. */
     ASSIGNMENTS(3);
 
     private final int code;

@@ -2,17 +2,15 @@ package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.extent.AccessFilter;
-import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.EncodedEntry;
+import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
-import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.VectorRows;
@@ -29,7 +27,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of one workspace's chunks, and the postings of its readers and attributes. Not thread-safe. */
-final class IndexedDocuments {
+final class IndexedDocuments implements ListCodec.Documents {
 
     final CodeIndex codes;
 
@@ -45,6 +43,16 @@ final class IndexedDocuments {
     IndexedDocuments(CodeIndex codes) {
         this.codes = codes;
         tagsByDocumentId.defaultReturnValue(EntryTags.WITHOUT_COLLISION);
+    }
+
+    /** Returns the bytes outside the heap, without the residual planes. */
+    long getNativeBytes() {
+        return codes.getNativeBytes() + ids.getNativeBytes();
+    }
+
+    void freeMemory() {
+        codes.close();
+        ids.close();
     }
 
     long estimateHeapBytes() {
@@ -78,11 +86,85 @@ final class IndexedDocuments {
                 postings.removeDocument(previousId);
             }
         }
-        EntryTags tags = previousTags.assignTags(hashes, keptHashes);
+        putTags(documentId, previousTags.assignTags(hashes, keptHashes));
+        tagHeapBytes -= previousTags.estimateHeapBytes();
+    }
+
+    /** Adds a document that the index lacks, with an expected entry for each chunk that has a vector according to {@code batch}. */
+    void expectDocument(ParsedDocument document, DocumentBatch batch) {
+        int documentId = postings.addDocument(document.accessTerms);
+        ids.addDocument(document.identity, documentId);
+        putTags(documentId, document.tags);
+        codes.expectEntries(
+                documentId,
+                batch.hasAllVectors()
+                        ? document.entryTags
+                        : document.hashes.stream()
+                                .filter(hash -> batch.hasVector(VectorRows.createKey(document.key, hash)))
+                                .mapToInt(document.tags::getEntryTag)
+                                .toArray());
+    }
+
+    /** Adds about {@code maxCount} expected entries of the IDs from {@code startId} on to {@code handles}, and returns the next ID. */
+    int listExpectedChunks(int startId, int maxCount, ChunkHandles handles) {
+        int nextId = startId;
+        for (int documentId;
+                handles.getCount() < maxCount && (documentId = codes.findExpectingDocument(nextId)) >= 0;
+                nextId = documentId + 1) {
+            for (int entryTag : codes.listChunkTags(documentId)) {
+                if (codes.isEntryExpected(documentId, entryTag)) {
+                    handles.documentHashes().add(ids.getDocumentHash(documentId));
+                    handles.chunkTags().add(tagsByDocumentId.get(documentId).getChunkTag(entryTag));
+                }
+            }
+        }
+        return nextId;
+    }
+
+    /** Has no effect unless the entry is expected. A change can have removed or replaced the vector since it was read. */
+    void addExpectedVector(byte[] key, EncodedEntry entry) {
+        int documentId = findDocumentId(key);
+        if (codes.isEntryExpected(documentId, getEntryTag(documentId, key))) {
+            addVector(key, entry);
+        }
+    }
+
+    /** Removes the entries that are still expected, whose vectors are missing from the database. */
+    void removeExpectedEntries() {
+        for (int nextId = codes.findExpectingDocument(0);
+                nextId >= 0;
+                nextId = codes.findExpectingDocument(nextId + 1)) {
+            int documentId = nextId;
+            IntSet keptTags = IntOpenHashSet.toSet(Arrays.stream(codes.listChunkTags(documentId))
+                    .filter(tag -> !codes.isEntryExpected(documentId, tag)));
+            codes.updateDocument(documentId, documentId, keptTags::contains);
+        }
+    }
+
+    @Override
+    public long getDocumentHash(int documentId) {
+        return ids.getDocumentHash(documentId);
+    }
+
+    @Override
+    public int findDocumentId(long documentHash) {
+        int documentId = ids.findAnyId(documentHash);
+        return tagsByDocumentId.containsKey(documentId) ? DocumentIds.ABSENT : documentId;
+    }
+
+    @Override
+    public boolean isStorable(int documentId, int chunkTag) {
+        return !tagsByDocumentId.containsKey(documentId)
+                && (provisionalHandles.isEmpty()
+                        || !provisionalHandles.contains(
+                                ChunkHandles.hashHandle(ids.getDocumentHash(documentId), chunkTag)));
+    }
+
+    private void putTags(int documentId, EntryTags tags) {
         if (tags.estimateHeapBytes() > 0) {
             tagsByDocumentId.put(documentId, tags);
         }
-        tagHeapBytes += tags.estimateHeapBytes() - previousTags.estimateHeapBytes();
+        tagHeapBytes += tags.estimateHeapBytes();
     }
 
     private int replaceId(ByteString documentKey, int previousId, @Nullable DocumentRow row) {
@@ -95,8 +177,8 @@ final class IndexedDocuments {
         if (row == null) {
             return DocumentIds.ABSENT;
         }
-        int documentId = postings.addDocument(listAccessTerms(AccessFilter.parseAccess(row.getAccess())));
-        ids.addDocument(documentKey, documentId, row.getAccess());
+        int documentId = postings.addDocument(ParsedDocument.listAccessTerms(row));
+        ids.addDocument(new DocumentIds.Identity(documentKey, row.getAccess()), documentId);
         return documentId;
     }
 
@@ -195,9 +277,5 @@ final class IndexedDocuments {
 
     private int getEntryTag(int documentId, byte[] vectorKey) {
         return tagsByDocumentId.get(documentId).getEntryTag(VectorRows.getKeyHash(vectorKey));
-    }
-
-    private static List<byte[]> listAccessTerms(DocumentAccess access) {
-        return AccessTerms.listTerms(access.getReadersList(), access.getAttributesList());
     }
 }

@@ -21,9 +21,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,8 +56,9 @@ public final class ReplicaIndexes {
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final Map<ByteString, CachedWorkspace> workspaces = new ConcurrentHashMap<>();
-    private final Set<ByteString> refusedWorkspaceKeys = ConcurrentHashMap.newKeySet();
+    private final Map<ByteString, Long> refusedBytesByWorkspace = new ConcurrentHashMap<>();
     private final CodebookStore codebooks;
+    private final CheckpointFiles checkpointFiles;
     private boolean largeWorkspacesFound;
     private boolean closed;
 
@@ -63,6 +66,7 @@ public final class ReplicaIndexes {
         this.context = context;
         this.replica = replica;
         codebooks = new CodebookStore(replica);
+        checkpointFiles = new CheckpointFiles(context.disk(), replica);
     }
 
     /** Begins to load every workspace that is too large to scan. */
@@ -88,16 +92,43 @@ public final class ReplicaIndexes {
         return areLargeWorkspacesLoaded() ? 0 : context.loadQueue().getStartedStepCount();
     }
 
-    /** A centroid can equal a vector, so this deletes every codebook that may derive from a removed one. */
-    public void eraseCodebooks() {
+    /** A centroid can equal a vector, so this deletes every codebook and checkpoint that may derive from a removed one. */
+    public CompletableFuture<?> eraseDerivedData() {
         codebooks.recordErasure();
         Set<ByteString> deletedKeys = codebooks.readHeaders().keySet();
+        Set<ByteString> retainedCheckpointKeys = new HashSet<>();
         workspaces.forEach((workspaceKey, cached) -> {
-            if (!cached.eraseCodebook()) {
+            boolean codebookDeleted = cached.eraseCodebook();
+            if (!codebookDeleted) {
                 deletedKeys.remove(workspaceKey);
+            }
+            if (!cached.eraseCheckpoint(codebookDeleted)) {
+                retainedCheckpointKeys.add(workspaceKey);
             }
         });
         deletedKeys.forEach(codebooks::deleteCodebook);
+        return checkpointFiles.deleteOtherCheckpoints(retainedCheckpointKeys);
+    }
+
+    /** A checkpoint is about as large as its index. Thread-safe. */
+    public long estimateCheckpointBytes() {
+        return getRequiredBytes();
+    }
+
+    /** Returns the memory that the large workspaces need for their lists, first planes and document tables. Thread-safe. */
+    public long getRequiredBytes() {
+        return workspaces.values().stream()
+                        .filter(CachedWorkspace::isEssential)
+                        .mapToLong(CachedWorkspace::getRequiredBytes)
+                        .sum()
+                + refusedBytesByWorkspace.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+    }
+
+    /** Links the checkpoints of the indexes into the copy of the database at {@code path}. Thread-safe. */
+    public void linkCheckpoints(String path) {
+        checkpointFiles.linkFiles(path);
     }
 
     /** Returns the newest codebook of a loaded workspace, or an empty one. Thread-safe. */
@@ -171,6 +202,7 @@ public final class ReplicaIndexes {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached != null) {
             cached.dropIndex();
+            checkpointFiles.deleteCheckpoint(workspaceKey);
         }
     }
 
@@ -178,13 +210,14 @@ public final class ReplicaIndexes {
     public void close() {
         closed = true;
         workspaces.values().forEach(CachedWorkspace::dropIndex);
+        checkpointFiles.waitForWriters();
     }
 
     /** Thread-safe. */
     public ReadCost estimateSearchCost(ByteString workspaceKey, boolean exact) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached == null || !cached.isEssential()) {
-            return refusedWorkspaceKeys.contains(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
+            return refusedBytesByWorkspace.containsKey(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
         }
         return exact || !cached.isLoaded() ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
     }
@@ -237,7 +270,7 @@ public final class ReplicaIndexes {
         long maxAgeMillis = (long)
                 (MAX_CODEBOOK_AGE_SHARE * (double) context.maxErasureDelay().toMillis());
         if (codebooks.readHeaders().values().stream().anyMatch(millis -> Math.abs(nowMillis - millis) > maxAgeMillis)) {
-            eraseCodebooks();
+            var _ = eraseDerivedData();
             replica.getDatabase().eraseObsoleteData().whenComplete((_, failure) -> {
                 if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
                     replica.reportFailure(diskFailure);
@@ -250,12 +283,17 @@ public final class ReplicaIndexes {
     }
 
     private boolean isLoadable(ByteString workspaceKey) {
-        return !closed && !workspaces.containsKey(workspaceKey) && !refusedWorkspaceKeys.contains(workspaceKey);
+        return !closed && !workspaces.containsKey(workspaceKey) && !refusedBytesByWorkspace.containsKey(workspaceKey);
     }
 
     private void startLoad(ByteString workspaceKey, long chunkCount) {
         CachedWorkspace cached = new CachedWorkspace(
-                context, replica, codebooks, workspaceKey, dropped -> handleDrop(workspaceKey, dropped));
+                context,
+                replica,
+                codebooks,
+                checkpointFiles,
+                workspaceKey,
+                dropped -> handleDrop(workspaceKey, dropped));
         workspaces.put(workspaceKey, cached);
         cached.startLoad(chunkCount);
     }
@@ -263,13 +301,17 @@ public final class ReplicaIndexes {
     /** Called on any thread. */
     private void handleDrop(ByteString workspaceKey, CachedWorkspace cached) {
         workspaces.remove(workspaceKey, cached);
-        if (cached.hasFailed() && refusedWorkspaceKeys.add(workspaceKey)) {
+        if (cached.hasFailed()
+                && refusedBytesByWorkspace.putIfAbsent(workspaceKey, cached.getRequiredBytes()) == null) {
             replica.getLoop().schedule(FAILURE_RELOAD_DELAY, () -> {
-                // The stored codebook or assignments can be the cause.
+                // The stored codebook or checkpoint can be the cause.
+                checkpointFiles.deleteCheckpoint(workspaceKey);
                 codebooks.deleteCodebook(workspaceKey);
                 scheduleReload(workspaceKey, cached.getSize(), MAX_REFUSAL_CHECK_COUNT);
             });
-        } else if (cached.wasRefused() && cached.isEssential() && refusedWorkspaceKeys.add(workspaceKey)) {
+        } else if (cached.wasRefused()
+                && cached.isEssential()
+                && refusedBytesByWorkspace.putIfAbsent(workspaceKey, cached.getRequiredBytes()) == null) {
             LOGGER.warn(
                     "node.memory or vector.index_cache_size is too small, so searches scan a large workspace from disk:"
                             + " replicaId={} workspaceKey={}",
@@ -282,10 +324,11 @@ public final class ReplicaIndexes {
     /** A split needs memory twice until its source retires, so a refusal is often brief. */
     private void scheduleReload(ByteString workspaceKey, IndexCache.Size size, int checkCount) {
         replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
-            if (checkCount < MAX_REFUSAL_CHECK_COUNT && !context.cache().canReserve(true, size)) {
+            if (checkCount < MAX_REFUSAL_CHECK_COUNT
+                    && !context.cache().canReserve(IndexCache.Priority.ESSENTIAL, size)) {
                 scheduleReload(workspaceKey, size, checkCount + 1);
             } else {
-                refusedWorkspaceKeys.remove(workspaceKey);
+                refusedBytesByWorkspace.remove(workspaceKey);
                 checkWorkspaceSize(workspaceKey);
             }
         });

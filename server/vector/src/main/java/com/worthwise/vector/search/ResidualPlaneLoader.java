@@ -9,29 +9,21 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.rows.VectorTables;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Gives one loaded index as many residual planes as the node's cache grants for the reads that they save, and fills them in
- * one pass over the workspace. Thread-safe; the private methods run on the replica's loop.
+ * Decides how many residual planes one index has, and fills new ones in one pass over the workspace. The first plane is
+ * reserved in the {@link IndexCache}. The second, and a first that does not fit there, competes in the cache of extents by the
+ * reads that it saves.
+ * Thread-safe; the private methods run on the replica's loop.
  */
 final class ResidualPlaneLoader {
     private static final int SEARCHES_PER_REQUEST = 16;
     private static final int VECTORS_PER_STEP = 2048;
-
-    /** A replica that replaces another gets its searches within this time after its load. */
-    private static final Duration PROVISIONAL_DURATION = Duration.ofSeconds(60);
-
-    /**
-     * An index whose planes save this many reads a second holds them provisionally, whatever their rank. The cache's search
-     * rates take minutes to rise, and without planes the index would saturate the disk meanwhile.
-     */
-    private static final double MIN_PROVISIONAL_READ_RATE = 4000;
 
     /** The reads that each plane saves a typical search, until searches of this index have been measured. */
     private static final double[] TYPICAL_SAVED_READ_COUNTS = {200, 30};
@@ -40,6 +32,8 @@ final class ResidualPlaneLoader {
     private final ReplicaHandle replica;
     private final ByteString workspaceKey;
     private final WorkspaceIndex index;
+    private final BooleanSupplier isEssential;
+    private final IndexCache.Reservation firstPlane;
 
     /** One for each plane. */
     private final List<CacheReservation> reservations;
@@ -54,19 +48,22 @@ final class ResidualPlaneLoader {
     private volatile int planeCount;
     private int filledPlaneCount;
     private int passNumber;
-    private int provisionalPlaneCount;
-    private long previousRequestMillis;
-    private long provisionalEndMillis;
-    private boolean provisionalEndScheduled;
 
-    ResidualPlaneLoader(SearchContext context, ReplicaHandle replica, ByteString workspaceKey, WorkspaceIndex index) {
+    ResidualPlaneLoader(
+            SearchContext context,
+            ReplicaHandle replica,
+            ByteString workspaceKey,
+            WorkspaceIndex index,
+            BooleanSupplier isEssential) {
+        this.isEssential = isEssential;
         this.context = context;
         this.replica = replica;
         this.workspaceKey = workspaceKey;
         this.index = index;
-        previousRequestMillis = context.clock().getMonotonicMillis();
+
         ExtentDatabase database = (ExtentDatabase) replica.getDatabase();
         Runnable releaseListener = () -> replica.getLoop().execute(this::applyReservations);
+        firstPlane = new IndexCache.Reservation(releaseListener);
         reservations = Stream.generate(() -> database.createCacheReservation(releaseListener))
                 .limit(CodeIndex.MAX_RESIDUAL_PLANE_COUNT)
                 .toList();
@@ -74,18 +71,22 @@ final class ResidualPlaneLoader {
 
     /**
      * Call it on the loop before about {@code chunkCount} entries are loaded. A moved or split shard may get all its searches
-     * at once, which would saturate the disk until a pass has added the planes. So it is loaded with them.
+     * at once, which would saturate the disk until a pass has added the first plane. So it is loaded with it.
      */
     void prepareLoad(long chunkCount) {
-        requestProvisionalPlanes(computePlaneBytes(chunkCount));
+        reserveFirstPlane(chunkCount);
         planeCount = countGrantedPlanes();
         filledPlaneCount = planeCount;
         index.setResidualPlaneCount(() -> planeCount);
     }
 
-    /** Call it on the loop. */
-    void finishLoad() {
-        extendProvisionalUse();
+    /** Call it on the loop. {@code planesComplete} is false if some entries were loaded without their planes. */
+    void finishLoad(boolean planesComplete) {
+        if (!planesComplete) {
+            filledPlaneCount = 0;
+            fillPlanes(++passNumber, workspaceKey.toByteArray());
+        }
+        resizeReservations();
     }
 
     synchronized void recordSearch(Shortlist shortlist, int resultCount) {
@@ -110,42 +111,28 @@ final class ResidualPlaneLoader {
     void resizeReservations() {
         long planeBytes = computePlaneBytes(index.getStatistics().entryCount());
         reservations.forEach(reservation -> reservation.resizeMemory(planeBytes));
+        reserveFirstPlane(index.getStatistics().entryCount());
+        applyReservations();
     }
 
     /** Returns the memory to the cache. The caller closes the index, which frees it. */
     void close() {
         closed = true;
+        context.cache().releaseMemory(firstPlane);
         reservations.forEach(CacheReservation::close);
     }
 
-    private void requestProvisionalPlanes(long planeBytes) {
-        provisionalPlaneCount = 0;
-        while (provisionalPlaneCount < reservations.size()
-                && reservations.get(provisionalPlaneCount).requestProvisionalMemory(planeBytes)) {
-            provisionalPlaneCount++;
-        }
-    }
-
-    private void extendProvisionalUse() {
-        provisionalEndMillis = context.clock().getMonotonicMillis() + PROVISIONAL_DURATION.toMillis();
-        if (provisionalPlaneCount > 0 && !provisionalEndScheduled) {
-            provisionalEndScheduled = true;
-            replica.getLoop().schedule(PROVISIONAL_DURATION, this::endProvisionalUseIfDue);
-        }
-    }
-
-    private synchronized void endProvisionalUseIfDue() {
-        long remainingMillis = provisionalEndMillis - context.clock().getMonotonicMillis();
-        if (remainingMillis > 0) {
-            replica.getLoop().schedule(Duration.ofMillis(remainingMillis), this::endProvisionalUseIfDue);
-            return;
-        }
-        provisionalEndScheduled = false;
-        provisionalPlaneCount = 0;
-        if (searchCount == 0) {
-            reservations.forEach(CacheReservation::releaseMemory);
-        } else {
-            requestMemory(savedReadCounts);
+    private void reserveFirstPlane(long chunkCount) {
+        synchronized (context.cache()) {
+            IndexCache cache = context.cache();
+            IndexCache.Size size = new IndexCache.Size(0, computePlaneBytes(chunkCount));
+            cache.releaseMemory(firstPlane);
+            // The plane of a small index evicts nothing, not least its own lists.
+            if (!closed
+                    && (isEssential.getAsBoolean() || cache.hasFreeMemory(size))
+                    && cache.reserveMemory(firstPlane, IndexCache.Priority.PLANE, size)) {
+                reservations.getFirst().releaseMemory();
+            }
         }
     }
 
@@ -155,22 +142,26 @@ final class ResidualPlaneLoader {
 
     private void requestMemory(double[] savedCounts) {
         long planeBytes = computePlaneBytes(index.getStatistics().entryCount());
-        long nowMillis = context.clock().getMonotonicMillis();
-        double searchRate = SEARCHES_PER_REQUEST * 1000.0 / (double) Math.max(1, nowMillis - previousRequestMillis);
-        previousRequestMillis = nowMillis;
-        if (searchRate * Arrays.stream(savedCounts).sum() >= MIN_PROVISIONAL_READ_RATE) {
-            requestProvisionalPlanes(planeBytes);
-            extendProvisionalUse();
+        if (countReservedPlanes() == 0) {
+            reserveFirstPlane(index.getStatistics().entryCount());
         }
-        for (int plane = provisionalPlaneCount; plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
+        for (int plane = countReservedPlanes(); plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
             reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
         }
         applyReservations();
     }
 
+    private int countReservedPlanes() {
+        return context.cache().isGranted(firstPlane) ? 1 : 0;
+    }
+
     private int countGrantedPlanes() {
-        return (int)
-                reservations.stream().takeWhile(CacheReservation::isGranted).count();
+        int reservedCount = countReservedPlanes();
+        return reservedCount
+                + (int) reservations.stream()
+                        .skip(reservedCount)
+                        .takeWhile(CacheReservation::isGranted)
+                        .count();
     }
 
     private void applyReservations() {
@@ -180,7 +171,7 @@ final class ResidualPlaneLoader {
             return;
         }
         planeCount = grantedCount;
-        provisionalPlaneCount = Math.min(provisionalPlaneCount, grantedCount);
+
         filledPlaneCount = Math.min(filledPlaneCount, grantedCount);
         int pass = ++passNumber;
         replica.runOnExecutor(context.loadQueue().getExecutor(), () -> {

@@ -2,6 +2,7 @@ package com.worthwise.vector.search;
 
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
@@ -27,6 +28,7 @@ public record SearchContext(
         BuildQueue rebuildQueue,
         BuildQueue loadQueue,
         Executor encodingExecutor,
+        Disk disk,
         Transport transport,
         Clock clock,
         BiConsumer<String, RuntimeException> defectReporter,

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Codebook;
 import com.worthwise.index.EncodedEntry;
+import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.StagedComputation;
@@ -18,6 +19,7 @@ import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +116,7 @@ final class WorkspaceIndex {
         acquireWriteLock();
         try {
             closed = true;
-            documents.codes.close();
+            documents.freeMemory();
         } finally {
             lock.writeLock().unlock();
         }
@@ -129,15 +132,64 @@ final class WorkspaceIndex {
     /** Adds the next documents in key order. Repeat until {@link #isLoaded}. */
     void loadBatch(IndexBatch batch) {
         runLocked(() -> {
-            batch.documents.forEach(row -> documents.putDocument(row.getKey(), row.getValue(), List.of()));
+            batch.documents.rows.forEach(row -> documents.putDocument(row.getKey(), row.getValue(), List.of()));
             for (int index = 0; index < batch.entries.length; index++) {
                 documents.addVector(batch.vectors.get(index).getKey(), batch.entries[index]);
             }
-            batch.provisionalKeys.forEach(documents::markProvisional);
-            nextLoadKey = batch.nextKey == null ? null : UnsafeByteOperations.unsafeWrap(batch.nextKey);
+            finishBatch(batch.documents);
         });
         runExclusively(() -> {});
         loaded = batch.nextKey == null;
+    }
+
+    /** Adds the next documents in key order, with expected entries in place of their vectors. See {@link CheckpointLoader}. */
+    void expectDocuments(DocumentBatch batch, ParsedDocument[] parsedDocuments) {
+        runLocked(() -> {
+            for (ParsedDocument document : parsedDocuments) {
+                documents.expectDocument(document, batch);
+            }
+            finishBatch(batch);
+        });
+        runExclusively(() -> {});
+    }
+
+    private void finishBatch(DocumentBatch batch) {
+        batch.provisionalKeys.forEach(documents::markProvisional);
+        nextLoadKey = batch.nextKey == null ? null : UnsafeByteOperations.unsafeWrap(batch.nextKey);
+    }
+
+    /** Runs {@code action} under the read lock, or returns null if the index is closed. Only a load may add postings. */
+    <T> @Nullable T accessLists(Function<ListCodec, @Nullable T> action) {
+        return runShared(() -> action.apply(new ListCodec(documents.codes, documents)));
+    }
+
+    /** See {@link IndexedDocuments#listExpectedChunks}. */
+    int listExpectedChunks(int startId, int maxCount, ChunkHandles handles) {
+        return Objects.requireNonNullElse(
+                runShared(() -> documents.listExpectedChunks(startId, maxCount, handles)), startId);
+    }
+
+    /** {@code entries} has the keys of vectors. */
+    void addExpectedEntries(List<Map.Entry<byte[], EncodedEntry>> entries) {
+        runExclusively(() -> entries.forEach(entry -> documents.addExpectedVector(entry.getKey(), entry.getValue())));
+    }
+
+    /** Ends a load that began with {@link #expectDocuments}. */
+    void finishRestore() {
+        runExclusively(documents::removeExpectedEntries);
+        loaded = true;
+    }
+
+    private <T> @Nullable T runShared(Supplier<@Nullable T> action) {
+        lock.readLock().lock();
+        try {
+            return closed || failed ? null : action.get();
+        } catch (RuntimeException e) {
+            recordFailure(e);
+            return null;
+        } finally {
+            lock.readLock().unlock();
+        }
     }
 
     /** Every batch of the workspace, from snapshots taken after this call, must then go to {@link #rebuildBatch}. */
@@ -430,7 +482,7 @@ final class WorkspaceIndex {
         CodeIndex codes = documents.codes;
         statistics = new Statistics(
                 codes.getEntryCount(),
-                new IndexCache.Size(documents.estimateHeapBytes(), codes.getNativeBytes()),
+                new IndexCache.Size(documents.estimateHeapBytes(), documents.getNativeBytes()),
                 codes.hasDrifted());
     }
 

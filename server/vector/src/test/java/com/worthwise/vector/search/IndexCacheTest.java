@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class IndexCacheTest {
     private final IndexCache cache =
-            new IndexCache(new IndexCache.Size(20, 100), 110, new VectorMetrics(new SimpleMeterRegistry()));
+            new IndexCache(new IndexCache.Size(20, 100), 80, 110, new VectorMetrics(new SimpleMeterRegistry()));
     private final List<String> evictedNames = new ArrayList<>();
 
     @Test
@@ -34,10 +34,29 @@ class IndexCacheTest {
         assertThat(reserveMemory("small", true, 1, 10)).isFalse();
     }
 
+    @Test
+    void planeEvictsSmallIndexesAndYieldsToTheListsOfAnyLargeOne() {
+        assertThat(reserveMemory("large", true, 1, 50)).isTrue();
+        assertThat(reserveMemory("above the evictable limit", false, 1, 31)).isFalse();
+        assertThat(reserveMemory("small", false, 1, 30)).isTrue();
+        assertThat(reservePlane("plane", 40)).isTrue();
+        assertThat(reservePlane("other plane", 11)).isFalse();
+        assertThat(reserveMemory("target", true, 1, 20)).isTrue();
+
+        assertThat(evictedNames).containsExactly("small", "plane");
+    }
+
     private boolean reserveMemory(String name, boolean essential, long heapBytes, long nativeBytes) {
         return cache.reserveMemory(
                 new IndexCache.Reservation(() -> evictedNames.add(name)),
-                essential,
+                essential ? IndexCache.Priority.ESSENTIAL : IndexCache.Priority.EVICTABLE,
                 new IndexCache.Size(heapBytes, nativeBytes));
+    }
+
+    private boolean reservePlane(String name, long nativeBytes) {
+        return cache.reserveMemory(
+                new IndexCache.Reservation(() -> evictedNames.add(name)),
+                IndexCache.Priority.PLANE,
+                new IndexCache.Size(0, nativeBytes));
     }
 }
