@@ -24,8 +24,6 @@ const PROBE_INTERVAL_FACTOR = 5;
 export const DEFAULT_SETTINGS = [
   `backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`,
   "embedder.dimensions=64",
-  // Gives workspaces of this size keyword postings.
-  "keyword.index_threshold_chunks=128",
 ];
 
 export interface ScenarioOptions {

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.DocumentMatcher;
+import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.disk.DiskException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
@@ -47,5 +49,13 @@ public final class AccessFilter {
         } catch (InvalidProtocolBufferException e) {
             throw new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", e);
         }
+    }
+
+    public static ByteString encodeAccess(List<String> readers, List<Attribute> attributes) {
+        return DocumentAccess.newBuilder()
+                .addAllReaders(readers)
+                .addAllAttributes(attributes)
+                .build()
+                .toByteString();
     }
 }

@@ -6,4 +6,8 @@ public interface BlockLayout {
 
     /** Returns the size of the block that starts at {@code fileOffset}. */
     int getBlockBytes(long fileOffset);
+
+    default boolean isIntact(byte[] bytes, int offset, int blockBytes) {
+        return Checksums.isIntact(bytes, offset, blockBytes);
+    }
 }

@@ -9,11 +9,11 @@ public final class Checksums {
 
     private Checksums() {}
 
-    static void writeChecksum(byte[] bytes, int offset, int blockBytes) {
+    public static void writeChecksum(byte[] bytes, int offset, int blockBytes) {
         ByteBuffer.wrap(bytes).putInt(offset + blockBytes - BYTES, computeChecksum(bytes, offset, blockBytes));
     }
 
-    static boolean isIntact(byte[] bytes, int offset, int blockBytes) {
+    public static boolean isIntact(byte[] bytes, int offset, int blockBytes) {
         return ByteBuffer.wrap(bytes).getInt(offset + blockBytes - BYTES) == computeChecksum(bytes, offset, blockBytes);
     }
 

@@ -35,7 +35,7 @@ public final class DocumentEntry {
     public final ByteString access;
 
     /** The document's chunks that are not in {@link #items}, in {@link #HASH_ORDER}. */
-    final List<ChunkHash> inheritedHashes;
+    public final List<ChunkHash> inheritedHashes;
 
     /** In the order of their hashes. */
     public final List<byte[]> items;
@@ -137,5 +137,10 @@ public final class DocumentEntry {
             sizeBytes += ELEMENT_HEAP_BYTES + item.length;
         }
         return sizeBytes;
+    }
+
+    /** Returns the header as {@link EntryBuffer#addHeader(byte[], byte[])} takes it. */
+    public byte[] encodeHeader() {
+        return EntryLog.encodeHeader(this);
     }
 }

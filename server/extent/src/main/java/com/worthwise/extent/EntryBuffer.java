@@ -203,8 +203,8 @@ public final class EntryBuffer {
         return selection;
     }
 
-    /** Selects the documents of one workspace, without those of its summary if that is recent. */
-    Changes selectChanges(ByteString workspaceKey) {
+    /** Selects the documents of one workspace, without those of its summary if that is recent. See {@link ExtentFormat#getSummaryCost}. */
+    Changes selectChanges(ByteString workspaceKey, int summaryCost) {
         byte[] key = workspaceKey.toByteArray();
         Summary summary = summariesByWorkspace.get(workspaceKey);
         if (summary != null && findSlot(key) < summary.endSlot) {
@@ -217,7 +217,7 @@ public final class EntryBuffer {
                     slot -> selectSlot(slot, selection));
             // One search builds a new summary, once listing the changes has cost as much as that will.
             summary.listedChangeCount += selection.getSlotCount();
-            if (summary.listedChangeCount < summary.documents.getDocumentCount()) {
+            if (summary.listedChangeCount < (long) summaryCost * summary.documents.getDocumentCount()) {
                 return new Changes(this, selection, summary.documents, slots.size());
             }
             summary.listedChangeCount = 0;

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -120,8 +119,7 @@ public final class ExtentDirectory {
                     documentBytes,
                     new ExtentEntry.Layout(entries.get(getEntryOffset(index)) >> VARIANT_SHIFT, sizes));
         } catch (IOException e) {
-            throw new DiskException(
-                    DiskException.Kind.CORRUPT, "a directory entry cannot be parsed: path=" + file.path, e);
+            throw file.createCorruption("a directory entry cannot be parsed: " + e.getMessage(), 0);
         }
     }
 

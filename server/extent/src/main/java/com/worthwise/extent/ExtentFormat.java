@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.worthwise.runtime.format.StoredFormat;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** How one store keeps its items in extents. Thread-safe. */
 public interface ExtentFormat {
@@ -25,19 +24,41 @@ public interface ExtentFormat {
     /** Returns the items of {@code documents} in a form that is cheaper to search repeatedly. */
     MemorySegment summarizeItems(BufferedDocuments documents);
 
-    /** Provides the blocks of one segment. */
-    interface BlockSource {
-        /** Fills {@code target} with the block at {@code offset}, verifies its checksum, and returns {@code target}. */
-        byte[] readBlock(long offset, byte[] target);
+    /** Returns the fewest buffered documents of a workspace that get a summary. */
+    default int getMinSummaryDocumentCount() {
+        return 32;
     }
 
-    /** Decodes the items of a segment for a cursor. A pass over all documents of an extent verifies all its blocks. */
+    /** Returns the cost of summarizing a buffered document, in multiples of that of searching it. */
+    default int getSummaryCost() {
+        return 1;
+    }
+
+    /** Returns the size from which the buffer of a replica becomes a segment, whatever the budget of the node. */
+    default long getMaxBufferBytes() {
+        return 64 << 20;
+    }
+
+    /** Returns false if a workspace is costly to search in many parts of one segment, which no merge would join. */
+    default boolean allowsManyParts() {
+        return true;
+    }
+
+    /** Appends to a segment. */
+    interface BlockSink {
+        /** Sets the checksum at the end of {@code block}, and appends it. */
+        void writeBlock(byte[] block);
+
+        void writeBytes(byte[] bytes, int offset, int length);
+    }
+
+    /** Decodes the items of a segment for a cursor. It verifies the checksums of what it reads. */
     interface ItemReader {
         /** Makes the extent at {@code extentIndex} the current one. */
         void enterExtent(int extentIndex, ExtentEntry extent);
 
         /** Returns the items of the document at {@code documentIndex} of the current extent. */
-        List<byte[]> readItems(DocumentList documents, int documentIndex, BlockSource blocks);
+        List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks);
     }
 
     /** Encodes the items of consecutive extents. For one thread. */
@@ -45,18 +66,15 @@ public interface ExtentFormat {
         /** Returns a reader of an input of the merge. Only this encoder needs to understand its items. */
         ItemReader createReader(Segment input);
 
-        /** Returns true if an extent of {@code itemCount} items and about {@code documentBytes} takes no further document. */
-        boolean isFull(int itemCount, long documentBytes);
+        /** Returns true if an extent of {@code itemCount} items takes no further document. {@code accessBytes} counts repeated values too. */
+        boolean isFull(int itemCount, long documentBytes, long accessBytes);
 
         /**
-         * Passes the blocks that follow the documents of an extent to {@code writeBlock}, which sets their checksums.
+         * Writes what follows the documents of an extent.
          *
          * @param endsWorkspace true if this part has no further extent of the workspace
          */
         ExtentEntry.Layout writeItems(
-                ByteString workspaceKey,
-                List<DocumentEntry> entries,
-                boolean endsWorkspace,
-                Consumer<byte[]> writeBlock);
+                ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, BlockSink sink);
     }
 }

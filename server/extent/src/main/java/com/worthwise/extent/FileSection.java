@@ -10,7 +10,7 @@ public record FileSection(BlockLayout layout, long offset, int sizeBytes) {
     void verifyBlocks(byte[] bytes, int arrayOffset) {
         for (int start = 0; start < sizeBytes; ) {
             int blockBytes = layout.getBlockBytes(offset + start);
-            if (!Checksums.isIntact(bytes, arrayOffset + start, blockBytes)) {
+            if (!layout.isIntact(bytes, arrayOffset + start, blockBytes)) {
                 throw layout.file().createCorruption("a checksum does not match", offset + start);
             }
             start += blockBytes;

@@ -110,6 +110,11 @@ public final class LayerSet {
                 .toList());
     }
 
+    /** Returns a view without the buffers. */
+    public synchronized View createSegmentView() {
+        return openView(List.of());
+    }
+
     /** Returns a view of the segments of one workspace, and passes each buffer that is valid for it to {@code visitor}. */
     synchronized View createWorkspaceView(byte[] workspaceKey, Consumer<EntryBuffer> visitor) {
         for (EntryBuffer buffer : buffers) {

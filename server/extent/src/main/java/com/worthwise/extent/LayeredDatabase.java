@@ -11,6 +11,7 @@ import com.worthwise.runtime.format.RowFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public class LayeredDatabase implements Database {
     /** A buffer is written in the background from this share of the node's budget on, and by the writer from all of it. */
     private static final double BACKGROUND_WRITE_SHARE = 0.75;
-
-    private static final long MAX_BUFFER_BYTES = 64 << 20;
 
     /** With more segments, the writer waits for a merge. */
     private static final int MAX_SEGMENT_COUNT = 48;
@@ -48,9 +47,14 @@ public class LayeredDatabase implements Database {
     private @Nullable Segment lastWrittenSegment;
     private ByteString lastWrittenKey = ByteString.EMPTY;
 
-    /** Opens or creates the database at {@code path}. */
+    /** Opens or creates the database at {@code path}. Its items are deleted unless {@code keepsItems} accepts its rows. */
     public LayeredDatabase(
-            SegmentContext context, RowFormat format, String path, List<Table> tables, BatchRouter router) {
+            SegmentContext context,
+            RowFormat format,
+            String path,
+            List<Table> tables,
+            BatchRouter router,
+            Predicate<Database> keepsItems) {
         this.context = context;
         this.router = router;
         layers = new LayerSet(context.idleLogBlocks);
@@ -66,6 +70,9 @@ public class LayeredDatabase implements Database {
         merges = new MergeScheduler(context, layers, store, scope);
         context.replicaLayers.add(layers);
         try {
+            if (!keepsItems.test(rows)) {
+                dropLayers();
+            }
             store.openSegments();
             recoverBuffer();
         } catch (DiskException e) {
@@ -91,14 +98,14 @@ public class LayeredDatabase implements Database {
 
     @Override
     public void write(WriteBatch batch) {
-        if (isBufferFull(1) || layers.getActiveBytes() > 2 * MAX_BUFFER_BYTES) {
+        if (isBufferFull(1) || layers.getActiveBytes() > 2 * context.format.getMaxBufferBytes()) {
             scope.runTask(this::writeBuffer);
         }
         if (layers.getSegments().size() > MAX_SEGMENT_COUNT) {
             scope.runTask(merges::runDueMerge);
         }
         scope.runTask(() -> commitBatch(batch));
-        if ((isBufferFull(BACKGROUND_WRITE_SHARE) || layers.getActiveBytes() > MAX_BUFFER_BYTES)
+        if ((isBufferFull(BACKGROUND_WRITE_SHARE) || layers.getActiveBytes() > context.format.getMaxBufferBytes())
                 && bufferWriteScheduled.compareAndSet(false, true)) {
             scope.submitTask(() -> {
                 writeBuffer();
@@ -231,6 +238,15 @@ public class LayeredDatabase implements Database {
         rows.write(rowMutations);
     }
 
+    /** The files are deleted afterwards, because no row names them. */
+    private void dropLayers() {
+        WriteBatch batch = new WriteBatch();
+        batch.deleteRange(SegmentStore.MANIFEST_TABLE, new byte[0], new byte[0]);
+        batch.deleteRange(Journal.TABLE, new byte[0], new byte[0]);
+        rows.write(batch);
+        rows.flush();
+    }
+
     private void recoverBuffer() {
         try {
             journal.recoverBuffer(rows, layers.getActiveBuffer());
@@ -284,7 +300,10 @@ public class LayeredDatabase implements Database {
         BufferSnapshot entries = new BufferSnapshot(buffer.selectAllSlots());
 
         ByteString firstKey = UnsafeByteOperations.unsafeWrap(entries.copyKey(0));
-        Segment previous = lastWrittenSegment;
+        ByteString lastKey = UnsafeByteOperations.unsafeWrap(entries.copyKey(entries.getEntryCount() - 1));
+        Segment previous = context.format.allowsManyParts() || !lastWrittenKey.startsWith(Keys.getWorkspaceKey(lastKey))
+                ? lastWrittenSegment
+                : null;
         if (previous != null
                 && Keys.compareKeys(firstKey, lastWrittenKey) > 0
                 && !SegmentWriter.haveEqualHashes(firstKey, lastWrittenKey)
@@ -297,6 +316,6 @@ public class LayeredDatabase implements Database {
         } else {
             lastWrittenSegment = store.writeBuffer(entries, buffer.getRemovedCount(), null, truncation);
         }
-        lastWrittenKey = UnsafeByteOperations.unsafeWrap(entries.copyKey(entries.getEntryCount() - 1));
+        lastWrittenKey = lastKey;
     }
 }

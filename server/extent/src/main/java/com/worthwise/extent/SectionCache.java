@@ -8,11 +8,14 @@ import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,7 @@ public final class SectionCache {
     }
 
     private final LongSupplier capacityBytes;
+    private final List<AtomicLong> directoryBytesByStore = new CopyOnWriteArrayList<>();
     private final ExtentMetrics metrics;
     private final SearchRates rates;
     private final Map<Key, CachedSection> sections = new ConcurrentHashMap<>();
@@ -96,13 +100,27 @@ public final class SectionCache {
      */
     private volatile double minPriority = Double.NEGATIVE_INFINITY;
 
+    /** {@code capacityBytes} is off the heap, includes the directories, and may change. */
     public SectionCache(LongSupplier capacityBytes, ExtentMetrics metrics) {
-        this.capacityBytes = capacityBytes;
+        this.capacityBytes = () -> Math.max(0, capacityBytes.getAsLong() - countDirectoryBytes());
         this.metrics = metrics;
         rates = new SearchRates(Math.clamp(capacityBytes.getAsLong() / CACHE_BYTES_PER_RATE_COUNTER, 1 << 10, 1 << 21));
         // A simulated node that is killed closes nothing.
         Collection<CachedSection> remainingSections = sections.values();
         CLEANER.register(this, () -> remainingSections.forEach(CachedSection::unpin));
+    }
+
+    /** Reduces the capacity by the directories of one store. */
+    void addDirectoryBytes(AtomicLong directoryBytes) {
+        directoryBytesByStore.add(directoryBytes);
+    }
+
+    private long countDirectoryBytes() {
+        long sizeBytes = 0;
+        for (AtomicLong directoryBytes : directoryBytesByStore) {
+            sizeBytes += directoryBytes.get();
+        }
+        return sizeBytes;
     }
 
     /** Counts a search, and returns the {@code logRate} for the other methods. */
@@ -211,7 +229,7 @@ public final class SectionCache {
         }
     }
 
-    synchronized void evictExcess() {
+    public synchronized void evictExcess() {
         while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
             minPriority = Math.max(minPriority, evictionOrder.getFirst().priority);
             removeEntry(evictionOrder.getFirst());

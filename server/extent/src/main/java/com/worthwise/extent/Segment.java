@@ -94,7 +94,7 @@ public final class Segment implements Layer {
         return itemCount;
     }
 
-    int getExtentCount() {
+    public int getExtentCount() {
         return directory.getExtentCount();
     }
 
@@ -108,7 +108,7 @@ public final class Segment implements Layer {
         return new ExtentRange(this, start, directory.findEnd(start, workspaceKey));
     }
 
-    void readBytes(long offset, byte[] target, int sizeBytes) {
+    public void readBytes(long offset, byte[] target, int sizeBytes) {
         ByteBuffer buffer = ByteBuffer.wrap(target, 0, sizeBytes);
         context.disk.readBatch(List.of(new FileRead(file.diskFile, offset, buffer)));
         if (buffer.hasRemaining()) {

@@ -14,7 +14,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /** What the segments of all replicas of one store on one node share. Thread-safe. */
@@ -50,19 +49,20 @@ public class SegmentContext {
     private final Executor loadExecutor;
     private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
 
-    /** {@code cacheBytes} is off the heap, includes the directories, and may change. {@code maxBufferBytes} is on the heap. */
+    /** Several stores can share {@code cache}. {@code maxBufferBytes} is on the heap. */
     public SegmentContext(
             Disk disk,
             Executor backgroundExecutor,
             Executor loadExecutor,
             ExtentFormat format,
-            LongSupplier cacheBytes,
+            SectionCache cache,
             long maxBufferBytes,
             ExtentMetrics metrics) {
         this.disk = disk;
         disk.getSpace().addUnflushedByteCounter(bufferBytes::get);
         this.format = format;
-        cache = new SectionCache(() -> Math.max(0, cacheBytes.getAsLong() - metrics.directoryBytes.get()), metrics);
+        this.cache = cache;
+        cache.addDirectoryBytes(metrics.directoryBytes);
         this.metrics = metrics;
         this.backgroundExecutor = backgroundExecutor;
         this.loadExecutor = loadExecutor;
@@ -71,9 +71,14 @@ public class SegmentContext {
         idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
     }
 
-    /** Call it after {@code cacheBytes} has decreased. */
+    /** Call it after the capacity of the cache has decreased. */
     public void evictExcessSections() {
         cache.evictExcess();
+    }
+
+    /** Returns what to throw for {@code damage} in a segment of the database at {@code path}. */
+    protected DiskException reportDamage(String path, DiskException damage) {
+        return damage;
     }
 
     /** Call it after a replica's segments have changed. */

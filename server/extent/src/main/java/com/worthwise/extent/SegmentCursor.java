@@ -10,14 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a segment sequentially, past the cache, and checks every checksum that it passes. */
 final class SegmentCursor implements EntryCursor {
-    private static final int MIN_READ_AHEAD_BYTES = 16 << 10;
-    private static final int MAX_READ_AHEAD_BYTES = 448 << 10;
 
     private final Segment segment;
     private final ExtentFormat.ItemReader items;
-    private byte[] window = {};
-    private long windowOffset;
-    private int windowBytes;
+    private final BlockWindow window;
 
     private int extentIndex = -1;
     private @Nullable StoredDocuments documents;
@@ -27,6 +23,7 @@ final class SegmentCursor implements EntryCursor {
     SegmentCursor(Segment segment, ExtentFormat.ItemReader items) {
         this.items = items;
         this.segment = segment;
+        window = new BlockWindow(segment);
     }
 
     @Override
@@ -59,7 +56,7 @@ final class SegmentCursor implements EntryCursor {
 
     private DocumentEntry readDocument() {
         StoredDocuments loaded = loadDocuments(extentIndex);
-        return loaded.decodeEntry(documentIndex, items.readItems(loaded, documentIndex, this::readBlock));
+        return loaded.decodeEntry(documentIndex, items.readItems(loaded, documentIndex, window));
     }
 
     private void enterExtent(int index) {
@@ -87,35 +84,10 @@ final class SegmentCursor implements EntryCursor {
             ExtentEntry extent = segment.getExtent(index);
             documents = new StoredDocuments(
                     segment.directory.getWorkspaceKey(index),
-                    ByteBuffer.wrap(readBlock(extent.offset(), new byte[extent.documentBytes()])));
+                    ByteBuffer.wrap(window.readBlock(extent.offset(), new byte[extent.documentBytes()])));
             extentIndex = index;
             items.enterExtent(index, extent);
         }
         return documents;
-    }
-
-    private byte[] readBlock(long offset, byte[] bytes) {
-        int sizeBytes = bytes.length;
-        for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
-            long position = offset + copiedBytes;
-            if (position < windowOffset || position >= windowOffset + windowBytes) {
-                int readAheadBytes = Math.clamp(
-                        Math.max(2 * window.length, sizeBytes - copiedBytes),
-                        MIN_READ_AHEAD_BYTES,
-                        MAX_READ_AHEAD_BYTES);
-                window = readAheadBytes > window.length ? new byte[readAheadBytes] : window;
-                windowBytes = (int) Math.min(readAheadBytes, segment.getSizeBytes() - position);
-                segment.readBytes(position, window, windowBytes);
-                windowOffset = position;
-            }
-            int start = (int) (position - windowOffset);
-            int count = Math.min(sizeBytes - copiedBytes, windowBytes - start);
-            System.arraycopy(window, start, bytes, copiedBytes, count);
-            copiedBytes += count;
-        }
-        if (!Checksums.isIntact(bytes, 0, sizeBytes)) {
-            throw segment.file.createCorruption("a checksum does not match", offset);
-        }
-        return bytes;
     }
 }

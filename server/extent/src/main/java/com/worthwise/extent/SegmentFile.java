@@ -5,27 +5,30 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An open segment file. It starts with one reference, which its {@link LayerSet} holds. Thread-safe. */
 public final class SegmentFile {
     private static final String DIRECTORY = "/segments";
 
-    final long id;
+    public final long id;
     public final String path;
     final DiskFile diskFile;
 
     /** Identifies the file in the {@link SectionCache}, which must not keep it reachable. */
-    final Object cacheToken = new Object();
+    public final Object cacheToken = new Object();
 
     /** Completes when the last reference is released. */
     final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
 
+    private final UnaryOperator<DiskException> reportDamage;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    /** Opens or creates the file with {@code id} in the database at {@code databasePath}. */
-    public SegmentFile(Disk disk, String databasePath, long id) {
+    /** Opens or creates the file with {@code id} in the database at {@code databasePath}. See {@link SegmentContext#reportDamage}. */
+    public SegmentFile(Disk disk, String databasePath, long id, UnaryOperator<DiskException> reportDamage) {
         this.id = id;
+        this.reportDamage = reportDamage;
         path = getDirectory(databasePath) + "/" + id;
         diskFile = disk.openFile(path);
     }
@@ -45,7 +48,8 @@ public final class SegmentFile {
         }
     }
 
-    DiskException createCorruption(String reason, long offset) {
-        return new DiskException(DiskException.Kind.CORRUPT, reason + ": path=" + path + " offset=" + offset, null);
+    public DiskException createCorruption(String reason, long offset) {
+        return reportDamage.apply(
+                new DiskException(DiskException.Kind.CORRUPT, reason + ": path=" + path + " offset=" + offset, null));
     }
 }

@@ -31,7 +31,6 @@ public final class SegmentStore {
     static final Table MANIFEST_TABLE = new Table("manifest", Table.Layout.SMALL_VALUES);
 
     private static final byte[] MANIFEST_KEY = {0};
-    private static final int SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
 
     private final SegmentContext context;
     private final Database rows;
@@ -150,7 +149,7 @@ public final class SegmentStore {
     }
 
     private Segment openFile(long fileId, Function<SegmentFile, Segment> createSegment) {
-        SegmentFile file = new SegmentFile(context.disk, path, fileId);
+        SegmentFile file = new SegmentFile(context.disk, path, fileId, damage -> context.reportDamage(path, damage));
         file.released.thenRun(() -> context.cache.removeFile(file));
         try {
             return createSegment.apply(file);
@@ -170,21 +169,19 @@ public final class SegmentStore {
             Runnable checkSpace) {
         long previousSizeBytes = prefix == null ? 0 : prefix.getSizeBytes();
         ExtentFormat.ItemEncoder encoder = context.format.createEncoder(layers.getSegments());
-        SegmentWriter writer = new SegmentWriter(context.format, encoder, file, previousSizeBytes);
+        SegmentWriter writer = new SegmentWriter(context.format, encoder, file, previousSizeBytes, () -> {
+            scope.checkUsable();
+            checkSpace.run();
+        });
         EntryCursor source = openSource.apply(encoder);
         long itemCount = 0;
-        long uncheckedBytes = 0;
+
         for (source.seek(new byte[0]); source.getKey() != null; ) {
             scope.checkUsable();
             DocumentEntry entry = source.takeEntry();
             itemCount += entry.items.size();
             if (!oldest || !entry.isEmpty()) {
                 writer.addEntry(entry);
-                uncheckedBytes += entry.estimateHeapBytes();
-            }
-            if (uncheckedBytes >= SPACE_CHECK_INTERVAL_BYTES) {
-                uncheckedBytes = 0;
-                checkSpace.run();
             }
         }
         SegmentDescriptor descriptor = SegmentDescriptor.newBuilder()

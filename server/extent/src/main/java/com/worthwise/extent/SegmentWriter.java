@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one part of a {@link Segment} from entries in key order. Documents with equal hashes share an extent. */
-public final class SegmentWriter {
+public final class SegmentWriter implements ExtentFormat.BlockSink {
     private static final int BUFFER_BYTES = 256 << 10;
 
     /** A torn write of a new part must not damage a block of the previous one. */
@@ -21,6 +21,7 @@ public final class SegmentWriter {
     private final ExtentFormat format;
     private final ExtentFormat.ItemEncoder encoder;
     private final SegmentFile file;
+    private final Runnable checkProgress;
     private final long previousSizeBytes;
 
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
@@ -37,10 +38,16 @@ public final class SegmentWriter {
     private boolean deletesWorkspace;
     private int itemCount;
     private long documentBytes;
+    private long accessBytes;
 
-    /** Appends to the first {@code previousSizeBytes} of {@code file}. */
+    /** Appends to the first {@code previousSizeBytes} of {@code file}. {@code checkProgress} follows each write, and can throw. */
     public SegmentWriter(
-            ExtentFormat format, ExtentFormat.ItemEncoder encoder, SegmentFile file, long previousSizeBytes) {
+            ExtentFormat format,
+            ExtentFormat.ItemEncoder encoder,
+            SegmentFile file,
+            long previousSizeBytes,
+            Runnable checkProgress) {
+        this.checkProgress = checkProgress;
         this.format = format;
         this.encoder = encoder;
         this.file = file;
@@ -53,7 +60,7 @@ public final class SegmentWriter {
         ByteString entryWorkspaceKey = Keys.getWorkspaceKey(entry.getKey());
         boolean endsWorkspace = !entryWorkspaceKey.equals(workspaceKey);
         if (endsWorkspace
-                || (encoder.isFull(itemCount, documentBytes)
+                || (encoder.isFull(itemCount, documentBytes, accessBytes)
                         && !haveEqualHashes(entry.getKey(), entries.getLast().getKey()))) {
             writeExtent(endsWorkspace);
             workspaceKey = entryWorkspaceKey;
@@ -64,7 +71,8 @@ public final class SegmentWriter {
         }
         entries.add(entry);
         itemCount += entry.items.size();
-        documentBytes += entry.key.length + entry.access.size() + (long) entry.inheritedHashes.size() * ChunkHash.BYTES;
+        accessBytes += entry.access.size();
+        documentBytes += entry.key.length + (long) entry.inheritedHashes.size() * ChunkHash.BYTES;
     }
 
     /** Returns true if {@code key} has the workspace and the document hash of {@code documentKey}. */
@@ -103,7 +111,7 @@ public final class SegmentWriter {
                 entries.isEmpty() || (lastWrittenWorkspaceKey != null && !lastWrittenWorkspaceKey.equals(workspaceKey))
                         ? 0
                         : DocumentList.getDocumentHash(entries.getFirst().getKey());
-        ExtentEntry.Layout layout = encoder.writeItems(workspaceKey, entries, endsWorkspace, this::writeBlock);
+        ExtentEntry.Layout layout = encoder.writeItems(workspaceKey, entries, endsWorkspace, this);
         directory.addExtent(
                 workspaceKey,
                 new ExtentEntry(
@@ -113,19 +121,25 @@ public final class SegmentWriter {
         deletesWorkspace = false;
         itemCount = 0;
         documentBytes = 0;
+        accessBytes = 0;
     }
 
-    /** Sets the checksum at the end of {@code block}, and appends it. */
-    private void writeBlock(byte[] block) {
+    @Override
+    public void writeBlock(byte[] block) {
         Checksums.writeChecksum(block, 0, block.length);
+        writeBytes(block, 0, block.length);
+    }
 
-        for (int offset = 0; offset < block.length; ) {
+    @Override
+    public void writeBytes(byte[] bytes, int offset, int length) {
+        for (int copiedBytes = 0; copiedBytes < length; ) {
             if (!buffer.hasRemaining()) {
                 drainBuffer(SYNC_INTERVAL_BYTES);
+                checkProgress.run();
             }
-            int count = Math.min(buffer.remaining(), block.length - offset);
-            buffer.put(block, offset, count);
-            offset += count;
+            int count = Math.min(buffer.remaining(), length - copiedBytes);
+            buffer.put(bytes, offset + copiedBytes, count);
+            copiedBytes += count;
         }
     }
 

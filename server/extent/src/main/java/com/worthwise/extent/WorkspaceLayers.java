@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The layers of one workspace at one instant, for one thread. */
 public class WorkspaceLayers implements AutoCloseable {
-    private static final int MIN_SUMMARY_DOCUMENT_COUNT = 32;
 
     public final ByteString workspaceKey;
 
@@ -29,7 +28,7 @@ public class WorkspaceLayers implements AutoCloseable {
                 key,
                 buffer -> changes.add(
                         documentHashes == null
-                                ? buffer.selectChanges(workspaceKey)
+                                ? buffer.selectChanges(workspaceKey, context.format.getSummaryCost())
                                 : new EntryBuffer.Changes(
                                         buffer, buffer.selectDocuments(key, documentHashes), null, 0)));
         for (EntryBuffer.Changes buffered : changes) {
@@ -38,7 +37,8 @@ public class WorkspaceLayers implements AutoCloseable {
             }
             if (buffered.summary() != null) {
                 bufferedDocuments.add(buffered.summary());
-            } else if (documentHashes == null && buffered.selection().getSlotCount() >= MIN_SUMMARY_DOCUMENT_COUNT) {
+            } else if (documentHashes == null
+                    && buffered.selection().getSlotCount() >= context.format.getMinSummaryDocumentCount()) {
                 bufferedDocuments.getLast().summarizeItems(context.format);
                 layers.putSummary(workspaceKey, buffered, bufferedDocuments.getLast());
             }

@@ -82,14 +82,14 @@ public final class Node {
             backup.addRole(Role.LOG, log::getBackupReplica);
         }
         List<StoreFactory> stores = new ArrayList<>();
+        VectorStoreFactory vectors = roles.contains(Role.VECTOR) ? embedders.createVectorStore() : null;
         if (roles.contains(Role.TEXT)) {
-            stores.add(new TextStoreFactory(environment));
+            stores.add(new TextStoreFactory(environment, vectors == null ? null : vectors.getSectionCache()));
         }
         if (roles.contains(Role.METADATA)) {
             stores.add(new MetadataStoreFactory());
         }
-        if (roles.contains(Role.VECTOR)) {
-            VectorStoreFactory vectors = embedders.createVectorStore();
+        if (vectors != null) {
             stores.add(vectors);
             vectors.getBackupContext().setLoader(backup::loadVectors);
             backup.addRole(Role.VECTOR, vectors::getBackupReplica);

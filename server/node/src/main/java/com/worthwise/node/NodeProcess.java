@@ -185,7 +185,7 @@ public final class NodeProcess {
         if (options.roles().contains(Role.LOG)) {
             budgets.add(OffHeapBudget.VERSION_MAP);
         }
-        if (options.roles().contains(Role.VECTOR)) {
+        if (options.roles().contains(Role.VECTOR) || options.roles().contains(Role.TEXT)) {
             budgets.add(OffHeapBudget.VECTOR_CODES);
         }
         MemoryPlan plan = MemoryPlan.forProcess(

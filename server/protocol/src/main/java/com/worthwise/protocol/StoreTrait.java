@@ -12,7 +12,7 @@ public enum StoreTrait {
     TITLES,
     /** Its feed includes readers and attributes. */
     ACCESS_FIELDS,
-    /** It has a row for each chunk, so its feed includes the chunk list that a change replaced. */
+    /** It has a vector or postings for each chunk, so its feed includes the chunk list that a change replaced. */
     CHUNK_ROWS,
     /** One replica of each shard, named in the shard table, does work on behalf of the others. */
     OWNER,
@@ -28,7 +28,7 @@ public enum StoreTrait {
     SCANS;
 
     private static final Map<Role, Set<StoreTrait>> TRAITS_BY_STORE = new EnumMap<>(Map.of(
-            Role.TEXT, Set.of(TITLES, ACCESS_FIELDS),
+            Role.TEXT, Set.of(TITLES, ACCESS_FIELDS, CHUNK_ROWS),
             Role.METADATA, Set.of(TITLES, ACCESS_FIELDS),
             Role.VECTOR, Set.of(ACCESS_FIELDS, CHUNK_ROWS, OWNER, PENDING_CHUNKS, SCANS)));
 

@@ -126,11 +126,18 @@ public class StorageEngine implements Disk {
 
     @Override
     public Database openDatabase(String path, List<Table> tables, Runnable flushHook) {
-        if (BlobDatabase.isNeededFor(tables)) {
-            throw new IllegalArgumentException("a database with large values cannot have a flush hook: path=" + path);
-        }
         volume.createDirectories(path);
-        return openRows(path, tables, flushHook);
+        if (!BlobDatabase.isNeededFor(tables)) {
+            return openRows(path, tables, flushHook);
+        }
+        return BlobDatabase.openDatabase(
+                blobContext,
+                path,
+                tables,
+                syncBlobs -> openRows(path, tables, () -> {
+                    syncBlobs.run();
+                    flushHook.run();
+                }));
     }
 
     @Override

@@ -50,6 +50,13 @@ final class ChangeApplier {
         ChangeSpan appendChange(Change next) {
             return new ChangeSpan(first, TextDeltas.inheritText(next, last));
         }
+
+        /** Describes the document that the whole span replaces. */
+        PreviousDocument getPrevious() {
+            return first.getHeader().getTitle().equals(last.getHeader().getTitle())
+                    ? first.getPrevious()
+                    : first.getPrevious().toBuilder().clearKeepsTitle().build();
+        }
     }
 
     ChangeApplier(
@@ -250,9 +257,7 @@ final class ChangeApplier {
                 continue;
             }
             byte[] row = previousRows.get(change.getKey());
-            PreviousDocument previous = previousRows.containsKey(change.getKey())
-                    ? null
-                    : span.first().getPrevious();
+            PreviousDocument previous = previousRows.containsKey(change.getKey()) ? null : span.getPrevious();
             Long deletionVersion =
                     deletionVersions.isEmpty() ? null : deletionVersions.get(Keys.getWorkspaceKey(change.getKey()));
             if (deletionVersion != null) {

@@ -255,6 +255,7 @@ final class RowCopier {
         } else {
             next.clearCopyNextKey().setCopyFinished(true);
         }
+        context.factory().addDerivedData(database.getDatabase(), mutations);
         database.commitBatch(mutations, next.build(), () -> {});
         if (next.getCopyFinished()) {
             if (copiedBytes > 0) {

@@ -4,6 +4,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.rpc.Transport;
 import java.util.List;
@@ -38,6 +39,9 @@ public interface StoreFactory {
     default Database openDatabase(Disk disk, String path, List<Table> tables) {
         return getRowFormat().openDatabase(disk, path, tables);
     }
+
+    /** Adds what the store derives from rows to {@code copiedRows}, which hold whole documents that a copy is about to write. */
+    default void addDerivedData(Database database, WriteBatch copiedRows) {}
 
     /** Registers the store's RPC handlers. It is called once, before any replica is opened. */
     void registerHandlers(Transport transport, ReadAdmission admission);

@@ -39,20 +39,10 @@ public final class StoreSettings {
             1_000_000,
             "Reads that one store of a node holds, waiting or running, before it refuses more.");
 
-    public static final Setting<Integer> KEYWORD_INDEX_THRESHOLD = Setting.ofInteger(
-            "keyword.index_threshold_chunks",
-            4096,
-            1,
-            16_384,
-            "Chunks plus documents of a workspace in one text shard from which its first keyword search builds an"
-                    + " index, and of its changes from which they are indexed without a search.");
-
-    /** Off, because it costs the default search mode over 5% of its CPU and disk reads: see journal/keyword-postings.md. */
-    public static final Setting<Boolean> KEYWORD_EAGER_INDEXING = Setting.ofBoolean(
-            "keyword.eager_indexing",
-            false,
-            "Whether large workspaces get a keyword index before their first keyword search, which then need not wait"
-                    + " for it. Turn it on if most workspaces use the modes keyword or hybrid.");
+    public static final Setting<Long> KEYWORD_WRITE_BUFFER_SIZE = Setting.ofSize(
+            "keyword.write_buffer_size",
+            "256MiB",
+            "Heap for the postings that are not in segment files yet. It also bounds the memory of their merges. By default at most 3% of the heap.");
 
     public static final List<Setting<?>> ALL = List.of(
             FEED_LINGER,
@@ -61,8 +51,7 @@ public final class StoreSettings {
             SCRUB_INTERVAL,
             RETIREMENT_GRACE,
             MAX_QUEUED_READS,
-            KEYWORD_INDEX_THRESHOLD,
-            KEYWORD_EAGER_INDEXING);
+            KEYWORD_WRITE_BUFFER_SIZE);
 
     private static final int MAX_BATCH_BYTES = 16 << 20;
 

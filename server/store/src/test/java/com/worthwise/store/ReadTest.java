@@ -78,7 +78,7 @@ class ReadTest {
         StoreCluster cluster = new StoreCluster(1, Settings.DEFAULTS, createShard(Role.TEXT, ALL_KEYS, 1));
         cluster.log.putDocument(X, "text");
         cluster.waitUntilInSync();
-        TextStoreFactory factory = new TextStoreFactory(cluster.getNode(1));
+        TextStoreFactory factory = new TextStoreFactory(cluster.getNode(1), null);
         byte[] row = cluster.getHandle(1).getDatabase().getValue(factory.getDocumentTable(), X.toByteArray());
         cluster.log.patchTitle(X, "patched");
         Change patched = Objects.requireNonNull(cluster.log.getPartition(X).findDocument(X));
@@ -90,8 +90,9 @@ class ReadTest {
                         new ChangeBatch(List.of(), List.of(change), Freshness.getDefaultInstance(), false), mutations);
 
         assertThat(mutations.getMutations())
-                .extracting(mutation -> ((WriteBatch.Put) mutation).table())
-                .containsExactly(factory.getDocumentTable());
+                .extracting(mutation -> ((WriteBatch.RowMutation) mutation).table())
+                .contains(factory.getDocumentTable())
+                .doesNotContainAnyElementsOf(factory.getDetailTables());
         cluster.assertConverged();
     }
 

@@ -43,7 +43,7 @@ class RestartFaultTest {
     }
 
     @Test
-    void erasureLeavesNoSegmentOfAFirstKeywordBuildThatCrashedBeforeAFlush() {
+    void erasureLeavesNoKeywordIndexOfAnEarlierRelease() {
         String segmentPath = DATABASE_PATH + "/keyword/_0.cfs";
         try (DiskFile segment = cluster.getNode(1).getDisk().openFile(segmentPath)) {
             segment.write(0, ByteBuffer.allocate(100));

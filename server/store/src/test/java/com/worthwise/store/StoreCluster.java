@@ -33,6 +33,7 @@ import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
@@ -143,7 +144,7 @@ final class StoreCluster {
         StoreService service = new StoreService(
                 context,
                 List.of(
-                        new ObservedFactory(new TextStoreFactory(context.environment())),
+                        new ObservedFactory(new TextStoreFactory(context.environment(), null)),
                         new ObservedFactory(new MetadataStoreFactory())));
         handles.remove(replicaId);
         nodes.put(replicaId, node);
@@ -388,6 +389,16 @@ final class StoreCluster {
         @Override
         public RowFormat getRowFormat() {
             return delegate.getRowFormat();
+        }
+
+        @Override
+        public Database openDatabase(Disk disk, String path, List<Table> tables) {
+            return delegate.openDatabase(disk, path, tables);
+        }
+
+        @Override
+        public void addDerivedData(Database database, WriteBatch copiedRows) {
+            delegate.addDerivedData(database, copiedRows);
         }
 
         @Override

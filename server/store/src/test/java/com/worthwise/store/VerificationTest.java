@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class VerificationTest {
     private static final List<ByteString> KEYS = createKeys(WORKSPACE, 20);
     private static final StoreFactory TEXT_FACTORY =
-            new TextStoreFactory(new Simulation(1).startNode("unused:1", Settings.DEFAULTS));
+            new TextStoreFactory(new Simulation(1).startNode("unused:1", Settings.DEFAULTS), null);
     private static final Table TEXT_DOCUMENTS = TEXT_FACTORY.getDocumentTable();
     private static final Table PAGES = TEXT_FACTORY.getDetailTables().getFirst();
     private static final Table METADATA = new MetadataStoreFactory().getDocumentTable();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.check.StoredSample;
+import com.worthwise.extent.SectionCache;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ClusterSettings;
@@ -218,6 +219,11 @@ public final class VectorStoreFactory implements StoreFactory {
         transport.registerHandler(PullServer.PULL_VECTORS, this::handlePull);
         transport.registerHandler(
                 PullBatcher.PULL_BATCH, batch -> embedding.pullBatcher().handleBatch(batch, this::handlePull));
+    }
+
+    /** Returns the cache that the node's keyword postings share. */
+    public SectionCache getSectionCache() {
+        return extents.cache;
     }
 
     public VectorBackupContext getBackupContext() {

@@ -181,6 +181,12 @@ public final class WriteTransaction {
     private static RowChange encodeChange(Decision.DocumentChange change, WorkspaceRow workspace) {
         DocumentRow row = change.row();
         PreviousDocument.Builder previous = Changes.describePrevious(change.previous());
+        previous.setKeepsTitle(change.previous().hasHeader()
+                && row.hasHeader()
+                && change.previous()
+                        .getHeader()
+                        .getTitle()
+                        .equals(row.getHeader().getTitle()));
         boolean keepsChunkList = previous.getChunkList().equals(row.getHeader().getChunkList());
         RowChange.Builder encoded = RowChange.newBuilder()
                 .setKey(change.key())

@@ -28,7 +28,7 @@ public interface Disk {
     Database openDatabase(String path, List<Table> tables);
 
     /**
-     * The same for rows that refer to the caller's files, in tables without large values. Each flush, also an automatic
+     * The same for rows that refer to the caller's files. Each flush, also an automatic
      * one, runs {@code flushHook} after it has selected its rows and before they become durable. If the hook throws, they
      * never do.
      */

@@ -25,9 +25,9 @@ public enum StoredFormat {
     LOG_ROWS(1, 4),
 
     /** The rows of a text replica. */
-    TEXT_ROWS(1, 2),
+    TEXT_ROWS(1, 3),
 
-    /** The Lucene index of a text replica: its blocks, its fields and the analysis of its terms. An older one is built again. */
+    /** The segment files of a text replica, and the analysis of their terms. Older postings are built again. */
     KEYWORD_POSTINGS(1, 3),
 
     /** The rows of a metadata replica. */

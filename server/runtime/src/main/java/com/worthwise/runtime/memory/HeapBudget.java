@@ -19,8 +19,8 @@ public enum HeapBudget {
     INDEX_CACHE("vector.index_cache_size", 1, 0.07, Integer.MAX_VALUE),
     /** The principals and filters of the searches that the stores have admitted, from all gateways. */
     SEARCH_FILTERS(null, 1, 0.04, 256),
-    /** Write buffers, merges, new segments and cached blocks of the keyword indexes. */
-    KEYWORD_POSTINGS(null, 1, 0.03, 256),
+    /** The write buffers of the keyword postings, and which chunks of recently searched workspaces have ended. */
+    KEYWORD_POSTINGS("keyword.write_buffer_size", 1, 0.03, 256),
     /** Held only during a start, before the other budgets fill. */
     WAL_REPLAY("raft.wal_checkpoint_bytes", 1, 0.20, 256);
 

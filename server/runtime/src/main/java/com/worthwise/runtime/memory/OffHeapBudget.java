@@ -4,6 +4,7 @@ package com.worthwise.runtime.memory;
 public enum OffHeapBudget {
     /** Memtables, and the row, chunk and block caches. */
     STORAGE_ENGINE(33),
+    /** Vector indexes, and the cached sections of vector and keyword segments. */
     VECTOR_CODES(64),
     /** The workspace rows of the log replicas. */
     VERSION_MAP(3);

@@ -152,6 +152,11 @@ public final class BlobDatabase implements Database {
     }
 
     @Override
+    public boolean hasUnfinishedFlush() {
+        return delegate.hasUnfinishedFlush();
+    }
+
+    @Override
     public void createCheckpoint(String path) {
         // Shortens the second flush, for which writes wait.
         delegate.flush();

@@ -1,19 +1,14 @@
 package com.worthwise.store.text;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.keyword.KeywordDocument;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.TextDeltas;
-import com.worthwise.protocol.message.Change;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.DocumentRows;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,45 +37,6 @@ final class DocumentReader {
     /** Returns the work of reading and analyzing a document, in units of one chunk. */
     static int estimateCost(byte[] documentRow) {
         return 1 + DocumentRows.getChunkCount(documentRow) + documentRow.length / METADATA_BYTES_PER_COST;
-    }
-
-    static int estimateCost(Change document) {
-        ByteString chunkList = document.getHeader().getChunkList();
-        int metadataBytes = document.getHeader().getSerializedSize() - chunkList.size();
-        for (String reader : document.getReadersList()) {
-            metadataBytes += reader.length();
-        }
-        return 1 + ChunkList.countChunks(chunkList) + metadataBytes / METADATA_BYTES_PER_COST;
-    }
-
-    /** Returns the cost of a workspace's documents. It stops counting at {@code maxCost}. */
-    static long measureWorkspace(DatabaseReader snapshot, ByteString workspaceKey, long maxCost) {
-        long cost = 0;
-        try (DatabaseReader.Cursor cursor = openCursor(snapshot, workspaceKey)) {
-            while (cost < maxCost && cursor.advance()) {
-                cost += estimateCost(cursor.getValue());
-            }
-        }
-        return cost;
-    }
-
-    static DatabaseReader.Cursor openCursor(DatabaseReader snapshot, ByteString workspaceKey) {
-        return snapshot.openCursor(
-                TextStore.DOCUMENTS,
-                workspaceKey.toByteArray(),
-                Keys.getPrefixRange(workspaceKey).getEndKey().toByteArray());
-    }
-
-    /** Adds the documents of {@code keys} that exist, and passes the other keys to {@code onAbsent}. */
-    void addDocuments(Collection<ByteString> keys, Consumer<ByteString> onAbsent) {
-        for (ByteString key : keys) {
-            byte[] row = snapshot.getValue(TextStore.DOCUMENTS, key.toByteArray());
-            if (row == null) {
-                onAbsent.accept(key);
-            } else {
-                addDocument(key.toByteArray(), row);
-            }
-        }
     }
 
     /** Visits the document, at the latest in {@link #readBatch}. {@code documentRow} must have metadata. */
@@ -124,7 +80,7 @@ final class DocumentReader {
         return TextRow.parseRow(requireRow(row));
     }
 
-    private static <T> T requireRow(@Nullable T row) {
+    static <T> T requireRow(@Nullable T row) {
         if (row == null) {
             throw new DiskException(DiskException.Kind.CORRUPT, "a text row of a live document is absent", null);
         }

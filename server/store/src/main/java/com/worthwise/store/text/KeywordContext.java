@@ -1,48 +1,52 @@
 package com.worthwise.store.text;
 
-import com.worthwise.keyword.PostingsResources;
+import com.worthwise.extent.ExtentMetrics;
+import com.worthwise.extent.SectionCache;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.store.StoreSettings;
+import com.worthwise.runtime.memory.HeapBudget;
+import com.worthwise.runtime.memory.MemoryGovernor;
+import com.worthwise.runtime.memory.OffHeapBudget;
+import com.worthwise.store.postings.PostingsContext;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What keyword search shares among the text replicas of a node. */
 final class KeywordContext {
     final NodeEnvironment environment;
-    final PostingsResources resources;
-    /** The {@link DocumentReader#estimateCost cost} of the documents that a search is expected to scan, at most. */
-    final int scanThreshold;
-
-    final boolean eagerIndexing;
-
-    /** The scans of workspaces that postings would make cheaper. */
-    final AtomicLong scanCount = new AtomicLong();
-
-    final Counter scannedChunks;
-    final Counter indexSearches;
+    final PostingsContext postings;
+    final Executor backfillExecutor;
+    final Counter searches;
     final Counter indexedChunks;
-    final Counter discardedIndexes;
+    final AtomicLong backfillingReplicas = new AtomicLong();
 
-    KeywordContext(NodeEnvironment environment) {
+    /** Without {@code sharedCache}, the cache of the node's vector store, the postings get that store's memory. */
+    KeywordContext(NodeEnvironment environment, @Nullable SectionCache sharedCache) {
         this.environment = environment;
-        resources = new PostingsResources(environment);
-        scanThreshold = environment.getSettings().get(StoreSettings.KEYWORD_INDEX_THRESHOLD);
-        eagerIndexing = environment.getSettings().get(StoreSettings.KEYWORD_EAGER_INDEXING);
-        MeterRegistry registry = environment.getMeterRegistry();
-        scannedChunks = registerCounter(registry, "scanned.chunks", "Chunks whose text a search analyzed");
-        indexSearches = registerCounter(registry, "index.searches", "Searches of postings");
-        indexedChunks = registerCounter(registry, "indexed.chunks", "Chunks added to postings");
-        discardedIndexes = registerCounter(registry, "discarded.indexes", "Times that damaged postings were deleted");
+        ExtentMetrics metrics = new ExtentMetrics(environment.getMeterRegistry(), "worthwise.keyword.");
+        postings = new PostingsContext(
+                environment.getDisk(),
+                environment.getBackgroundExecutor(),
+                sharedCache == null ? createCache(environment, metrics) : sharedCache,
+                environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_POSTINGS),
+                metrics);
+        backfillExecutor = environment.createWorkerPool(TextStoreFactory.BACKFILL_CORE_SHARE);
+        searches = metrics.registerCounter("index.searches", "Searches of postings");
+        indexedChunks = metrics.registerCounter("indexed.chunks", "Chunks added to postings");
+        metrics.registerGauge(
+                "backfilling.replicas", "Text replicas with documents that have no postings yet", backfillingReplicas);
     }
 
     long getNowMillis() {
         return environment.getClock().getMonotonicMillis();
     }
 
-    private static Counter registerCounter(MeterRegistry registry, String name, String description) {
-        return Counter.builder("worthwise.keyword." + name)
-                .description(description)
-                .register(registry);
+    private static SectionCache createCache(NodeEnvironment environment, ExtentMetrics metrics) {
+        long capacityBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
+        MemoryGovernor governor = environment.getMemoryGovernor();
+        SectionCache cache = new SectionCache(() -> capacityBytes - governor.getWithheldBytes(), metrics);
+        governor.addListener(cache::evictExcess);
+        return cache;
     }
 }

@@ -14,38 +14,32 @@ import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.DocumentRows;
 import com.worthwise.store.ReplicaHandle;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Adds the title, attributes and readers to document rows of format version 1, from a scan of the log. A row that is older
  * than the log's document gets them from the feed instead. The rows themselves show what remains, so the backfill needs no
- * stored position, and it continues after a crash or in a copy. Thread-safe.
+ * stored position, and it continues after a crash or in a copy. It runs on the replica's loop.
  */
 final class MetadataBackfill {
     private static final int BATCH_BYTES = 256 << 10;
-    private static final int MAX_RANGE_COUNT = 8;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final ReplicaHandle replica;
-    private final Set<KeyRange> activeRanges = ConcurrentHashMap.newKeySet();
-    private final AtomicLong scannedDocumentCount = new AtomicLong();
+    private boolean running;
 
     MetadataBackfill(ReplicaHandle replica) {
         this.replica = replica;
     }
 
-    /** Starts on the replica's part of {@code keys}, unless that or too many others are running. Callers repeat the call. */
-    void backfillRange(KeyRange keys) {
-        KeyRange range = KeyRanges.intersectRanges(replica.getRange(), keys);
-        if (activeRanges.size() < MAX_RANGE_COUNT && activeRanges.add(range)) {
-            replica.getLoop().execute(() -> scanLog(range, range.getStartKey(), 0));
+    /** Starts on the replica's keys from {@code startKey} on, unless it is running. Callers repeat the call. */
+    void start(ByteString startKey) {
+        if (!running) {
+            running = true;
+            KeyRange range =
+                    KeyRanges.intersectRanges(replica.getRange(), KeyRanges.createRange(startKey, ByteString.EMPTY));
+            scanLog(range, range.getStartKey(), 0);
         }
-    }
-
-    long getScannedDocumentCount() {
-        return scannedDocumentCount.get();
     }
 
     private void scanLog(KeyRange range, ByteString startKey, int failureCount) {
@@ -61,11 +55,11 @@ final class MetadataBackfill {
                 replica.getLoop(),
                 response -> {
                     writeRows(response);
-                    scannedDocumentCount.addAndGet(response.getChangesCount());
+
                     if (response.hasNextKey()) {
                         scanLog(range, response.getNextKey(), 0);
                     } else {
-                        activeRanges.remove(range);
+                        running = false;
                     }
                 },
                 _ -> replica.getLoop()

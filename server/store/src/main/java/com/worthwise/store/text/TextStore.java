@@ -81,7 +81,7 @@ final class TextStore {
         }
     }
 
-    private static TextLayout getPreviousLayout(DocumentChange change) {
+    static TextLayout getPreviousLayout(DocumentChange change) {
         PreviousDocument previous = change.previous();
         if (previous != null) {
             return new TextLayout(

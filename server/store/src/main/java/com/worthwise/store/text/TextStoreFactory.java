@@ -1,6 +1,7 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.SectionCache;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;
@@ -11,9 +12,13 @@ import com.worthwise.protocol.message.GetStoredDocumentRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
+import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReadAdmission;
@@ -21,18 +26,24 @@ import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
+import com.worthwise.store.postings.PostingsDatabase;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Plugs the text store into the replica runtime. */
 public final class TextStoreFactory implements StoreFactory {
+    /** The share of the node's cores that builds the postings of existing documents. */
+    public static final double BACKFILL_CORE_SHARE = 0.25;
+
     private final KeywordContext keywordContext;
     /** All replicas of the node share it. */
     private final ValueCache chunkCache;
 
-    public TextStoreFactory(NodeEnvironment environment) {
-        keywordContext = new KeywordContext(environment);
+    /** {@code sharedCache} is that of the node's vector store, if it has one. */
+    public TextStoreFactory(NodeEnvironment environment, @Nullable SectionCache sharedCache) {
+        keywordContext = new KeywordContext(environment, sharedCache);
         chunkCache = environment.getDisk().createValueCache();
     }
 
@@ -43,7 +54,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, new BlockMigration()));
+        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, new BlockMigration(), 2, RowMigration.COMPATIBLE));
     }
 
     @Override
@@ -58,7 +69,17 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public List<Table> getLocalTables() {
-        return List.of(KeywordTable.TABLE);
+        return PostingsDatabase.LOCAL_TABLES;
+    }
+
+    @Override
+    public Database openDatabase(Disk disk, String path, List<Table> tables) {
+        return PostingsDatabase.openDatabase(keywordContext.postings, getRowFormat(), path, tables);
+    }
+
+    @Override
+    public void addDerivedData(Database database, WriteBatch copiedRows) {
+        new DocumentIndexer((PostingsDatabase) database, keywordContext.indexedChunks).indexCopiedRows(copiedRows);
     }
 
     @Override
@@ -77,7 +98,8 @@ public final class TextStoreFactory implements StoreFactory {
                 request -> admission.submitRead(
                         SearchableTextStore.class,
                         request.getTarget(),
-                        new KeywordRead(request, keywordContext.getNowMillis() + request.getTimeoutMillis())));
+                        new KeywordRead(
+                                request, keywordContext, keywordContext.getNowMillis() + request.getTimeoutMillis())));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.SectionCache;
 import com.worthwise.extent.SegmentContext;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Disk;
@@ -27,7 +28,7 @@ public final class ExtentContext extends SegmentContext {
                 backgroundExecutor,
                 loadExecutor,
                 new VectorFormat(codec, indexThreshold),
-                cacheBytes,
+                new SectionCache(cacheBytes, metrics),
                 maxBufferBytes,
                 metrics);
         this.codec = codec;

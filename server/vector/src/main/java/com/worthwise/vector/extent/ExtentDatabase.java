@@ -28,7 +28,7 @@ public final class ExtentDatabase extends LayeredDatabase implements ChunkReader
 
     /** Opens or creates the database at {@code path}. */
     public ExtentDatabase(ExtentContext context, RowFormat format, String path, List<Table> tables) {
-        super(context, format, path, listRowTables(tables), new VectorRouter());
+        super(context, format, path, listRowTables(tables), new VectorRouter(), _ -> true);
         this.context = context;
         try {
             if (rows.estimateRangeBytes(VectorTables.VERSION_1_VECTORS, new byte[0], new byte[0]) > 0) {

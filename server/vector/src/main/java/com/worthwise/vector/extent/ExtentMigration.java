@@ -17,6 +17,7 @@ import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the vectors of row format 1, which were rows by document key and 2-byte slot, into one segment. */
@@ -39,10 +40,11 @@ public final class ExtentMigration implements RowMigration {
         SegmentManifest manifest = SegmentStore.readManifest(target.database());
         long sizeBytes =
                 manifest.getSegmentsCount() == 0 ? 0 : manifest.getSegments(0).getSizeBytes();
-        SegmentFile file = new SegmentFile(target.disk(), target.path(), FILE_ID);
+        SegmentFile file = new SegmentFile(target.disk(), target.path(), FILE_ID, UnaryOperator.identity());
         try {
             VectorFormat format = new VectorFormat(codec, Integer.MAX_VALUE);
-            SegmentWriter writer = new SegmentWriter(format, format.createEncoder(List.of()), file, sizeBytes);
+            SegmentWriter writer =
+                    new SegmentWriter(format, format.createEncoder(List.of()), file, sizeBytes, () -> {});
             if (position.length == 0) {
                 batch.deleteRange(VectorTables.SAMPLES, new byte[0], new byte[0]);
             }

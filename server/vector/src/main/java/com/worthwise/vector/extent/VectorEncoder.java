@@ -12,7 +12,6 @@ import com.worthwise.vector.rows.VectorRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Chooses the layout of each {@link Extent}, and encodes its planes and records. */
 final class VectorEncoder implements ExtentFormat.ItemEncoder {
@@ -50,14 +49,14 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
     }
 
     @Override
-    public boolean isFull(int itemCount, long documentBytes) {
+    public boolean isFull(int itemCount, long documentBytes, long accessBytes) {
         return (long) itemCount * codec.getCodeBytes() >= MAX_EXTENT_VECTOR_BYTES
-                || documentBytes >= MAX_EXTENT_DOCUMENT_BYTES;
+                || documentBytes + accessBytes >= MAX_EXTENT_DOCUMENT_BYTES;
     }
 
     @Override
     public ExtentEntry.Layout writeItems(
-            ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, Consumer<byte[]> writeBlock) {
+            ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, ExtentFormat.BlockSink sink) {
         List<byte[]> vectors = new ArrayList<>();
         entries.forEach(entry -> vectors.addAll(entry.items));
         workspaceVectorCount += vectors.size();
@@ -91,12 +90,12 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
                         MemorySegment.ofArray(signPlane),
                         MemorySegment.ofArray(secondPlane));
             }
-            writeBlock.accept(signPlane);
-            writeBlock.accept(secondPlane);
+            sink.writeBlock(signPlane);
+            sink.writeBlock(secondPlane);
             sizes = new int[] {recordBytes, valueBytes, signPlane.length, secondPlane.length};
         }
         for (byte[] vector : vectors) {
-            writeBlock.accept(records.encodeRecord(layout, recordBytes, valueBytes, vector));
+            sink.writeBlock(records.encodeRecord(layout, recordBytes, valueBytes, vector));
         }
         return new ExtentEntry.Layout(layout.variant, sizes);
     }

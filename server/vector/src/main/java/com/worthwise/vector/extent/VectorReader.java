@@ -1,5 +1,6 @@
 package com.worthwise.vector.extent;
 
+import com.worthwise.extent.BlockWindow;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.ExtentEntry;
 import com.worthwise.extent.ExtentFormat;
@@ -30,7 +31,7 @@ final class VectorReader implements ExtentFormat.ItemReader {
     }
 
     @Override
-    public List<byte[]> readItems(DocumentList documents, int documentIndex, ExtentFormat.BlockSource blocks) {
+    public List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
         Extent extent = Objects.requireNonNull(currentExtent);
         if (signPlane == null && extent.hasPlanes() && (documentIndex == 0 || extent.layout() == Extent.Layout.SPLIT)) {
             signPlane = readPlane(extent, Extent.Section.SIGN_PLANE, blocks);
@@ -49,7 +50,7 @@ final class VectorReader implements ExtentFormat.ItemReader {
         return vectors;
     }
 
-    private static MemorySegment readPlane(Extent extent, Extent.Section plane, ExtentFormat.BlockSource blocks) {
+    private static MemorySegment readPlane(Extent extent, Extent.Section plane, BlockWindow blocks) {
         return MemorySegment.ofArray(blocks.readBlock(extent.getOffset(plane), new byte[extent.getSizeBytes(plane)]));
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.vector.rows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.AccessFilter;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.message.Change;
@@ -51,11 +52,8 @@ public final class DocumentRow {
     }
 
     public static ByteString encodeAccess(Change document) {
-        return DocumentAccess.newBuilder()
-                .addAllReaders(document.getReadersList())
-                .addAllAttributes(document.getHeader().getAttributesList())
-                .build()
-                .toByteString();
+        return AccessFilter.encodeAccess(
+                document.getReadersList(), document.getHeader().getAttributesList());
     }
 
     public long getVersion() {

@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.workload.ExactBm25;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Keyword searches of a workspace that has postings. All times are virtual. */
+/** Keyword searches of a cluster, compared with a plain scan of the pages. All times are virtual. */
 class KeywordIndexSimulationTest {
     private static final int DOCUMENT_COUNT = 120;
     private static final int WORD_COUNT = 60;
@@ -34,8 +39,8 @@ class KeywordIndexSimulationTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void findsExactlyTheMatchesThroughEditsCrashesAndSplits(long seed) {
-        startCluster(seed, 128, seed % 2 == 0);
+    void scoresEqualAPlainScanThroughEditsCrashesAndSplits(long seed) {
+        startCluster(seed);
         for (int round = 0; round < 40; round++) {
             for (int count = random.nextInt(30); count > 0; count--) {
                 editPage("d" + random.nextInt(DOCUMENT_COUNT));
@@ -66,67 +71,70 @@ class KeywordIndexSimulationTest {
     }
 
     @Test
-    void scoresAreTheSameForAScanForPostingsAndAfterSplits() {
-        startCluster(1, 16_384);
-        List<Double> scanned = listScores();
-        assertThat(sumCounter("indexed.chunks")).isZero();
+    void splitsKeepTheScores() {
+        startCluster(1);
+        List<Double> expectedScores = listScores();
+        assertThat(expectedScores).hasSize(50);
 
-        startCluster(1, 64);
-        assertThat(listScores()).hasSize(50).isEqualTo(scanned);
-        assertThat(sumCounter("scanned.chunks")).isZero();
         for (int count = 0; count < 2; count++) {
             api.splitShard("text");
-            assertThat(listScores()).isEqualTo(scanned);
+            long indexedCount = sumCounter("indexed.chunks");
+            assertThat(listScores()).isEqualTo(expectedScores);
+            api.simulation.runFor(Duration.ofSeconds(10));
+            assertThat(sumCounter("indexed.chunks")).isEqualTo(indexedCount);
         }
-        assertThat(sumCounter("scanned.chunks")).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void queuedDocumentsCountOnceInTheStatistics(boolean spansShards) {
-        startCluster(1, 128);
-        if (spansShards) {
-            api.splitShard("text");
-        }
-        List<Double> expectedScores = listScores();
-        String documentId = pagesById.keySet().stream()
-                .filter(id -> pagesById.get(id).paragraphs.size() == 1)
-                .findFirst()
-                .orElseThrow();
-
-        workspace.patchDocument(documentId, "{'attributes': {'size': 11}}").requireSuccess();
-
-        assertThat(listScores()).isEqualTo(expectedScores);
-        assertThat(sumCounter("scanned.chunks")).isPositive();
     }
 
     @Test
-    void indexesOnlyChangedChunksAndOnlyOnceASearchNeedsThem() {
-        startCluster(1, 256);
-        long builtCount = sumCounter("indexed.chunks");
+    void eachReplicaIndexesOnlyTheNewChunksOfAChange() {
+        startCluster(1);
+        long expectedCount = sumCounter("indexed.chunks");
+
         for (int index = 0; index < 20; index++) {
             Page page = pagesById.get("d" + index);
             List<String> paragraphs = new ArrayList<>(page.paragraphs);
             paragraphs.add(createParagraph());
             putPage("d" + index, new Page(page.title, paragraphs, page.reader, page.size));
+            workspace
+                    .patchDocument("d" + index, "{'readers': ['ann'], 'attributes': {'size': 11}}")
+                    .requireSuccess();
         }
-        api.simulation.runFor(Duration.ofMinutes(1));
-        assertThat(sumCounter("indexed.chunks")).isEqualTo(builtCount);
+        api.waitUntilSettled();
 
-        Reply first = workspace.searchDocuments("{'mode': 'keyword', 'query': 'w1'}");
-        assertThat(first.getFreshness("lag_ms")).isZero();
-        api.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(sumCounter("indexed.chunks")).isEqualTo(builtCount + 20);
+        assertThat(sumCounter("indexed.chunks")).isEqualTo(expectedCount + 2 * 20);
     }
 
     @Test
-    void freshnessIsTruthfulWhileThePostingsTrailTheRows() {
-        startCluster(1, 256);
+    void titleThatChangesAndReturnsWithinABatchOfTheFeedKeepsItsTerms() {
+        startCluster(1);
+        for (List<String> titles :
+                List.of(List.of("w1", "w2", "w2"), List.of("w2", "w3", "w2"), List.of("w2", "w2", "w4"))) {
+            Page page = pagesById.get("d0");
+            workspace.writeOperations(
+                    titles.size(),
+                    index -> workspace.createOperation(
+                            "patch",
+                            "d0",
+                            "title",
+                            titles.get(index),
+                            "attributes",
+                            Map.of("size", 7 + index),
+                            "readers",
+                            List.of("u0")));
+            pagesById.put("d0", new Page(titles.getLast(), page.paragraphs, "u0", 9));
+            assertSearchMatchesPages(List.of("w1", "w2", "w3", "w4"));
+        }
+        runOperation("verifications");
+    }
+
+    @Test
+    void freshnessIsTruthful() {
+        startCluster(1);
         Map<String, Long> versionsById = new TreeMap<>();
-        int laggingCount = 0;
+
         for (int index = 0; index < 100; index++) {
             versionsById.put("new" + index, workspace.putText("new" + index, "apollo"));
-            api.simulation.runFor(Duration.ofMillis(random.nextInt(60, 150)));
+            api.simulation.runFor(Duration.ofMillis(random.nextInt(150)));
             Reply reply = workspace.searchDocuments("{'mode': 'keyword', 'query': 'apollo', 'top_k': 100}");
             long searchableVersion = reply.getFreshness("searchable_version");
             assertThat(reply.listHitValues("document_id"))
@@ -134,14 +142,12 @@ class KeywordIndexSimulationTest {
                             .filter(id -> versionsById.get(id) <= searchableVersion)
                             .toList());
             assertThat(reply.getFreshness("lag_ms")).isLessThan(2500);
-            laggingCount += reply.listHitValues("document_id").size() < index ? 1 : 0;
         }
-        assertThat(laggingCount).isPositive();
     }
 
     @Test
-    void readersThatAreTooManyToIndexStillApply() {
-        startCluster(1, 64);
+    void longListOfReadersApplies() {
+        startCluster(1);
         List<String> readers =
                 IntStream.range(0, 1000).mapToObj(index -> "reader" + index).toList();
         workspace
@@ -165,23 +171,8 @@ class KeywordIndexSimulationTest {
     }
 
     @Test
-    void firstSearchBuildsThePostingsAndASplitKeepsThem() {
-        startCluster(1, 16, false);
-        api.waitUntilSettled();
-        api.splitShard("text");
-        assertThat(sumCounter("indexed.chunks")).isZero();
-
-        assertSearchMatchesPages();
-        api.splitShard("text");
-        long builtCount = sumCounter("indexed.chunks");
-        assertSearchMatchesPages();
-        assertThat(sumCounter("indexed.chunks")).isPositive().isEqualTo(builtCount);
-        assertThat(sumCounter("scanned.chunks")).isZero();
-    }
-
-    @Test
     void restartAndMoveKeepThePostings() {
-        startCluster(1, 64);
+        startCluster(1);
         long builtCount = sumCounter("indexed.chunks");
         crashTextNodes();
         for (String node : List.of("text-1", "text-2")) {
@@ -191,19 +182,20 @@ class KeywordIndexSimulationTest {
         }
 
         assertSearchMatchesPages();
-        assertThat(sumCounter("scanned.chunks")).isZero();
+
         assertThat(sumCounter("indexed.chunks")).isEqualTo(builtCount);
     }
 
-    @Test
-    void damagedPostingsAreBuiltAgain() {
-        startCluster(1, 64);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void damagedPostingsAreBuiltAgain(long seed) {
+        startCluster(seed);
+        runOperation("compactions");
         for (String node : List.of("text-1", "text-2")) {
             api.cluster.killNode(node);
             SimulatedDisk disk = getDisk(node);
-            listPostingsPaths(disk).stream()
-                    .filter(path -> path.endsWith(".cfs"))
-                    .forEach(path -> disk.corruptPath(path, random));
+            listPostingsPaths(disk).stream().forEach(path -> disk.corruptPath(path, random));
+
             api.cluster.startNode(node);
         }
         assertSearchMatchesPages();
@@ -214,37 +206,34 @@ class KeywordIndexSimulationTest {
         assertThat(sumCounter("discarded.indexes")).isEqualTo(2);
         assertThat(api.cluster.sumCounter("worthwise.store.rebuilds")).isZero();
         api.simulation.runFor(Duration.ofSeconds(5));
-        long scannedCount = sumCounter("scanned.chunks");
+
         assertSearchMatchesPages();
-        assertThat(sumCounter("scanned.chunks")).isEqualTo(scannedCount);
     }
 
     @Test
-    void compactionErasesTermsFromThePostings() {
-        startCluster(1, 1);
-        // The live documents keep the segment from being dropped whole.
+    void compactionErasesIdsAndReadersFromThePostings() {
+        startCluster(1);
         workspace.writeOperations(200, index -> switch (index) {
-            case 100 -> workspace.createOperation("put", "a", "text", "kept", "title", "0zq1title9");
-            case 101 -> workspace.createOperation("put", "b", "text", "1zq2text9");
-            default -> workspace.createOperation("put", "live" + index, "text", "kept");
+            case 100 -> workspace.createOperation("put", "a", "text", "text", "readers", List.of("zq1reader"));
+            case 101 -> workspace.createOperation("put", "zq2document", "text", "text");
+            default -> workspace.createOperation("put", "kept" + index, "text", "text");
         });
         api.simulation.runFor(Duration.ofSeconds(20));
-        assertThat(readPostings()).contains("zq1title9", "zq2text9");
+        assertThat(readPostings()).contains("zq1reader", "zq2document");
 
-        workspace.patchDocument("a", "{'title': 'other'}").requireSuccess();
-        workspace.deleteDocument("b").requireSuccess();
+        workspace.patchDocument("a", "{'readers': ['ann']}").requireSuccess();
+        workspace.deleteDocument("zq2document").requireSuccess();
         runOperation("compactions");
-        assertThat(readPostings()).doesNotContain("zq1title9", "zq2text9").contains("kept");
+        assertThat(readPostings()).doesNotContain("zq1reader", "zq2document").contains("kept");
 
         workspace.deleteWorkspace().requireSuccess();
         runOperation("compactions");
-        assertThat(readPostings()).doesNotContain("kept");
+        assertThat(readPostings()).doesNotContain("kept").hasSizeLessThan(100);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {64, 16_384})
-    void laggingTextStoreGivesNoHitOnReplacedContent(int threshold) {
-        startCluster(1, threshold);
+    @Test
+    void laggingTextStoreGivesNoHitOnReplacedContent() {
+        startCluster(1);
         for (String id : List.of("renamed", "hidden", "deleted", "filled", "kept")) {
             workspace
                     .putDocument(id, Map.of("title", "apollo", "text", id.equals("kept") ? "apollo" : ""))
@@ -268,10 +257,9 @@ class KeywordIndexSimulationTest {
                 .doesNotContain("renamed", "hidden", "deleted", "filled");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {256, 16_384})
-    void replacedTitleScoresOnlyWhileItsChangeIsReportedAsLag(int threshold) {
-        startCluster(1, threshold);
+    @Test
+    void replacedTitleScoresOnlyWhileItsChangeIsReportedAsLag() {
+        startCluster(1);
         workspace
                 .putDocument("renamed", "{'title': 'apollo', 'text': 'apollo'}")
                 .requireSuccess();
@@ -289,22 +277,8 @@ class KeywordIndexSimulationTest {
         assertThat(workspace.searchLatest(query).listHitValues("document_id")).containsExactly("other", "renamed");
     }
 
-    private void startCluster(long seed, int threshold) {
-        startCluster(seed, threshold, true);
-    }
-
-    private void startCluster(long seed, int threshold, boolean eagerIndexing) {
-        api = new SimulatedApi(
-                seed,
-                Map.of(
-                        "keyword.index_threshold_chunks",
-                        Integer.toString(threshold),
-                        "keyword.eager_indexing",
-                        Boolean.toString(eagerIndexing),
-                        "copy.min_file_copy_size",
-                        "0",
-                        "store.flush_interval",
-                        "5s"));
+    private void startCluster(long seed) {
+        api = new SimulatedApi(seed, Map.of("copy.min_file_copy_size", "0", "store.flush_interval", "5s"));
         workspace = api.workspace;
         random = new SplittableRandom(seed);
         writePages();
@@ -392,36 +366,46 @@ class KeywordIndexSimulationTest {
     }
 
     private void assertSearchMatchesPages() {
-        List<String> words = Stream.generate(this::chooseWord).limit(10).toList();
+        assertSearchMatchesPages(Stream.generate(this::chooseWord).limit(10).toList());
+    }
+
+    private void assertSearchMatchesPages(List<String> words) {
         int minSize = random.nextInt(5);
-        List<String> expected = new ArrayList<>();
+        String query = String.join(" ", words);
+        ExactBm25 scan = new ExactBm25(List.of(query));
+        Map<String, ExactBm25.ChunkTerms> matchesByHit = new HashMap<>();
         pagesById.forEach((id, page) -> {
             for (String text : page.paragraphs.isEmpty() ? List.of("") : page.paragraphs) {
+                ExactBm25.ChunkTerms terms = scan.analyzeChunk(page.title, text.getBytes(StandardCharsets.UTF_8));
+                scan.addChunk(terms);
                 if (!page.reader.equals("u2")
                         && page.size > minSize
                         && (words.contains(page.title) || words.contains(text.split(" ", -1)[0]))) {
-                    expected.add(id + " " + text.hashCode());
+                    matchesByHit.put(id + " " + text.hashCode(), terms);
                 }
             }
         });
+
         Reply reply = workspace.searchLatest(Map.of(
                 "mode",
                 "keyword",
                 "query",
-                String.join(" ", words),
+                query,
                 "top_k",
                 1000,
                 "principals",
                 List.of("u0", "u1"),
                 "filter",
                 Map.of("size", Map.of("gt", minSize))));
-        assertThat(reply.body()
-                        .path("hits")
-                        .valueStream()
-                        .map(hit -> hit.path("document_id").asText() + " "
-                                + hit.path("text").asText().hashCode()))
-                .isNotEmpty()
-                .containsExactlyInAnyOrderElementsOf(expected);
+        List<JsonNode> hits = reply.body().path("hits").valueStream().toList();
+        Function<JsonNode, String> describeHit = hit -> hit.path("document_id").asText() + " "
+                + hit.path("text").asText().hashCode();
+        assertThat(hits).map(describeHit).isNotEmpty().containsExactlyInAnyOrderElementsOf(matchesByHit.keySet());
+        ToDoubleFunction<ExactBm25.ChunkTerms> scorer = scan.createScorer(query);
+        for (JsonNode hit : hits) {
+            assertThat(hit.path("score").asDouble())
+                    .isCloseTo(scorer.applyAsDouble(matchesByHit.get(describeHit.apply(hit))), Offset.offset(1e-5));
+        }
     }
 
     private List<Double> listScores() {
@@ -470,7 +454,7 @@ class KeywordIndexSimulationTest {
 
     private static List<String> listPostingsPaths(SimulatedDisk disk) {
         return disk.listPaths().stream()
-                .filter(path -> path.contains("/keyword/"))
+                .filter(path -> path.contains("/segments/") || path.contains("/journal/"))
                 .toList();
     }
 

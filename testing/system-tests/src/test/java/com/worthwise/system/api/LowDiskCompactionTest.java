@@ -12,17 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LowDiskCompactionTest {
-    private final SimulatedApi api = new SimulatedApi(
-            1,
-            Map.of(
-                    "keyword.index_threshold_chunks",
-                    "1",
-                    "keyword.eager_indexing",
-                    "true",
-                    "log.min_free_disk_bytes",
-                    "0",
-                    "placement.min_free_disk",
-                    "0"));
+    private final SimulatedApi api =
+            new SimulatedApi(1, Map.of("log.min_free_disk_bytes", "0", "placement.min_free_disk", "0"));
 
     @ParameterizedTest
     @CsvSource({"vector, merge vector segments", "text, merge keyword segments", "log, rewrite blob files"})

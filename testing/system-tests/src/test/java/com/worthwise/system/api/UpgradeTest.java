@@ -80,11 +80,7 @@ class UpgradeTest {
             LocalCluster cluster = temporary.getCluster();
             // On a slow machine, a replica would otherwise embed the backlog too while its owner starts.
             cluster.updateSettings(Map.of("vector.owner_timeout", "60s", "cluster.failure_timeout", "20s"));
-            if (fixtureName.endsWith("killed")) {
-                // Keyword searches use postings with this fixture and those of later releases, and scans with the
-                // others.
-                cluster.updateSettings(Map.of("keyword.index_threshold_chunks", "1"));
-            }
+
             cluster.startNode(LocalCluster.EMBEDDER_NAME);
             try (FakeEmbedderControl embedder =
                     new FakeEmbedderControl(cluster.readClusterFile().embedder())) {

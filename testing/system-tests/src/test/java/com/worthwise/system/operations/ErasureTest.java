@@ -115,10 +115,7 @@ final class ErasureTest {
     }
 
     private static ClusterSpec createSpec(int nodeCount) {
-        return ClusterSpec.parseNodes("all=" + nodeCount)
-                .withSetting("log.initial_partition_count", "1")
-                .withSetting("keyword.eager_indexing", "true")
-                .withSetting("keyword.index_threshold_chunks", "1");
+        return ClusterSpec.parseNodes("all=" + nodeCount).withSetting("log.initial_partition_count", "1");
     }
 
     private static void writeSecrets(WorthwiseClient client, List<ClusterFile.Node> nodes) {

@@ -116,7 +116,7 @@ public final class SimulatedCluster implements TestCluster {
                 "2",
                 "cluster.expected_node_count",
                 String.valueOf(rolesByName.size())));
-        values.put("keyword.index_threshold_chunks", "64");
+        values.put("keyword.write_buffer_size", "32KiB");
         values.putAll(overrides);
         settings = new Settings(values);
         settings.validateAgainst(NodeSettings.ALL);

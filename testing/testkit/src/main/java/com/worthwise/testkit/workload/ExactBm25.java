@@ -17,7 +17,7 @@ import org.apache.lucene.util.SmallFloat;
  * Computes the BM25 scores of some queries in one workspace, from the statistics of exactly its live chunks. It shares only
  * the analyzer with the server. Add every chunk before creating a scorer. Thread-safe.
  */
-final class ExactBm25 {
+public final class ExactBm25 {
     private static final double SATURATION = 1.2;
     private static final double LENGTH_WEIGHT = 0.75;
     private static final int TITLE_WEIGHT = 2;
@@ -28,18 +28,18 @@ final class ExactBm25 {
     private final LongAdder termCount = new LongAdder();
 
     /** The length of a chunk in terms, and its frequency of each term that some query has. */
-    static final class ChunkTerms {
+    public static final class ChunkTerms {
         private final Int2IntOpenHashMap frequenciesByTermIndex = new Int2IntOpenHashMap();
         private int length;
     }
 
-    ExactBm25(List<String> queries) {
+    public ExactBm25(List<String> queries) {
         queries.forEach(query -> listTerms(query)
                 .forEach(term -> indexesByTerm.putIfAbsent(DocumentTerms.hashTerm(term), indexesByTerm.size())));
         matchCounts = new AtomicLongArray(indexesByTerm.size());
     }
 
-    ChunkTerms analyzeChunk(String title, byte[] text) {
+    public ChunkTerms analyzeChunk(String title, byte[] text) {
         ChunkTerms chunk = new ChunkTerms();
         if (!indexesByTerm.isEmpty()) {
             countTerms(text, 1, chunk);
@@ -48,14 +48,14 @@ final class ExactBm25 {
         return chunk;
     }
 
-    void addChunk(ChunkTerms chunk) {
+    public void addChunk(ChunkTerms chunk) {
         chunkCount.increment();
         termCount.add(chunk.length);
         chunk.frequenciesByTermIndex.keySet().intStream().forEach(matchCounts::incrementAndGet);
     }
 
     /** A score is a share of the highest possible one, and 0 for a chunk without any term of {@code query}. */
-    ToDoubleFunction<ChunkTerms> createScorer(String query) {
+    public ToDoubleFunction<ChunkTerms> createScorer(String query) {
         int[] termIndexes = listTerms(query).stream()
                 .mapToInt(term -> indexesByTerm.getOrDefault(DocumentTerms.hashTerm(term), -1))
                 .filter(index -> index >= 0 && matchCounts.get(index) > 0)

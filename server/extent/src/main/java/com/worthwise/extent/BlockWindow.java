@@ -1,0 +1,46 @@
+package com.worthwise.extent;
+
+/** Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. */
+public final class BlockWindow {
+    private static final int MIN_READ_AHEAD_BYTES = 16 << 10;
+    private static final int MAX_READ_AHEAD_BYTES = 448 << 10;
+
+    private final Segment segment;
+    private byte[] window = {};
+    private long windowOffset;
+    private int windowBytes;
+
+    public BlockWindow(Segment segment) {
+        this.segment = segment;
+    }
+
+    /** Fills {@code target} with the block at {@code offset}, verifies its checksum, and returns {@code target}. */
+    public byte[] readBlock(long offset, byte[] target) {
+        if (!Checksums.isIntact(readBytes(offset, target), 0, target.length)) {
+            throw segment.file.createCorruption("a checksum does not match", offset);
+        }
+        return target;
+    }
+
+    /** The same without a checksum. */
+    public byte[] readBytes(long offset, byte[] target) {
+        for (int copiedBytes = 0; copiedBytes < target.length; ) {
+            long position = offset + copiedBytes;
+            if (position < windowOffset || position >= windowOffset + windowBytes) {
+                int readAheadBytes = Math.clamp(
+                        Math.max(2 * window.length, target.length - copiedBytes),
+                        MIN_READ_AHEAD_BYTES,
+                        MAX_READ_AHEAD_BYTES);
+                window = readAheadBytes > window.length ? new byte[readAheadBytes] : window;
+                windowBytes = (int) Math.min(readAheadBytes, segment.getSizeBytes() - position);
+                segment.readBytes(position, window, windowBytes);
+                windowOffset = position;
+            }
+            int start = (int) (position - windowOffset);
+            int count = Math.min(target.length - copiedBytes, windowBytes - start);
+            System.arraycopy(window, start, target, copiedBytes, count);
+            copiedBytes += count;
+        }
+        return target;
+    }
+}

@@ -1,0 +1,193 @@
+package com.worthwise.store.postings;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.AccessFilter;
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.EntryReference;
+import com.worthwise.extent.SectionReader;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which chunks one search may return: those that are live, and whose newest header passes its filter. */
+final class ChunkSelector {
+    /** Bounds the pages in memory. */
+    private static final int MAX_BATCH_PAGE_COUNT = 128;
+
+    private final PostingsContext context;
+    private final WorkspacePostings postings;
+    private final double pageLogRate;
+    private final AccessFilter filter;
+    private final Set<ByteString> excludedKeys;
+
+    // The last document that was resolved, because consecutive chunks mostly share one.
+    private @Nullable DocumentPage resolvedPage;
+    private int resolvedIndex;
+    private List<EntryReference> newerEntries = List.of();
+    private @Nullable EntryReference matchingHeader;
+
+    ChunkSelector(
+            PostingsContext context, WorkspacePostings postings, double pageLogRate, SearchKeywordsRequest request) {
+        this.context = context;
+        this.postings = postings;
+        this.pageLogRate = pageLogRate;
+        filter = new AccessFilter(request.getFilter());
+        excludedKeys = new HashSet<>(request.getExcludedDocumentKeysList());
+    }
+
+    /**
+     * Returns a candidate without a score for each selected chunk, and null for each other one. It reads their pages in one batch, and those of
+     * newer layers in a second.
+     */
+    List<Candidate.@Nullable Builder> selectChunks(List<PostingsSource> sources, int[] ordinals) {
+        List<Candidate.@Nullable Builder> candidates = new ArrayList<>(ordinals.length);
+        try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+            int[] pageIndexes = new int[ordinals.length];
+            for (int index = 0; index < ordinals.length; index++) {
+                pageIndexes[index] = sources.get(index).findPageByOrdinal(ordinals[index]);
+                sources.get(index).requestPage(pageIndexes[index], reader);
+            }
+            reader.readRequestedSections();
+            int[] documentIndexes = new int[ordinals.length];
+            for (int index = 0; index < ordinals.length; index++) {
+                DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
+                documentIndexes[index] = page.documents.findItemDocument(ordinals[index] - page.firstOrdinal);
+                postings.requestNewerPages(
+                        page.layerIndex, page.documents.getDocumentHash(documentIndexes[index]), reader);
+            }
+            reader.readRequestedSections();
+            for (int index = 0; index < ordinals.length; index++) {
+                DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
+                ChunkHash hash = page.getHash(ordinals[index] - page.firstOrdinal);
+                EntryReference header = findMatchingHeader(page, documentIndexes[index]);
+                candidates.add(
+                        header == null || isEnded(page, hash)
+                                ? null
+                                : Candidate.newBuilder()
+                                        .setDocumentKey(header.getKey())
+                                        .setVersion(header.getVersion())
+                                        .setChunkHash(PostingsItems.toChunkHash(hash)));
+            }
+        } finally {
+            postings.releasePages();
+        }
+        return candidates;
+    }
+
+    /** Returns the ordinals of the selected chunks of {@code source}, or of some of them if {@code mustStop} becomes true. */
+    BitSet selectAllChunks(PostingsSource source, BooleanSupplier mustStop) {
+        BitSet selected = new BitSet();
+        for (int start = 0; start < source.getPageCount() && !mustStop.getAsBoolean(); start += MAX_BATCH_PAGE_COUNT) {
+            int end = Math.min(source.getPageCount(), start + MAX_BATCH_PAGE_COUNT);
+            try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+                for (int pageIndex = start; pageIndex < end; pageIndex++) {
+                    source.requestPage(pageIndex, reader);
+                }
+                reader.readRequestedSections();
+                DocumentList first = source.getPage(start).documents;
+                DocumentList last = source.getPage(end - 1).documents;
+                LongSet changedHashes = listChangedHashes(
+                        source.getLayerIndex(),
+                        first.getDocumentHash(0),
+                        last.getDocumentHash(last.getDocumentCount() - 1),
+                        reader);
+                for (int pageIndex = start; pageIndex < end; pageIndex++) {
+                    selectPage(source.getPage(pageIndex), changedHashes, selected);
+                }
+            } finally {
+                postings.releasePages();
+            }
+        }
+        return selected;
+    }
+
+    /** Reads the pages that the layers before {@code layerIndex} have for a range of document hashes, and returns the hashes in them. */
+    private LongSet listChangedHashes(int layerIndex, long firstHash, long lastHash, SectionReader reader) {
+        List<Supplier<DocumentPage>> pages = new ArrayList<>();
+        for (PostingsSource source : postings.sources) {
+            for (int index = source.findPageByHash(firstHash), lastIndex = source.findPageByHash(lastHash);
+                    index <= lastIndex && source.getLayerIndex() < layerIndex;
+                    index++) {
+                int pageIndex = index;
+                source.requestPage(pageIndex, reader);
+                pages.add(() -> source.getPage(pageIndex));
+            }
+        }
+        reader.readRequestedSections();
+        LongSet hashes = new LongOpenHashSet();
+        for (Supplier<DocumentPage> page : pages) {
+            DocumentList documents = page.get().documents;
+            for (int index = documents.findDocument(firstHash);
+                    index < documents.getDocumentCount()
+                            && Long.compareUnsigned(documents.getDocumentHash(index), lastHash) <= 0;
+                    index++) {
+                hashes.add(documents.getDocumentHash(index));
+            }
+        }
+        return hashes;
+    }
+
+    private void selectPage(DocumentPage page, LongSet changedHashes, BitSet selected) {
+        DocumentList documents = page.documents;
+        Long2ObjectMap<Boolean> matchesByAccessId = new Long2ObjectOpenHashMap<>(4);
+        for (int index = 0; index < documents.getDocumentCount(); index++) {
+            int documentIndex = index;
+            int start = documents.getFirstItemIndex(index);
+            int end = documents.getFirstItemIndex(index + 1);
+            if (!changedHashes.contains(documents.getDocumentHash(index))) {
+                if (matchesByAccessId.computeIfAbsent(
+                                documents.getAccessId(index),
+                                (long _) -> filter.matchesAccess(documents.getAccess(documentIndex)))
+                        && !isExcluded(new EntryReference(page, index))) {
+                    selected.set(page.firstOrdinal + start, page.firstOrdinal + end);
+                }
+            } else if (findMatchingHeader(page, index) != null) {
+                for (int itemIndex = start; itemIndex < end; itemIndex++) {
+                    selected.set(page.firstOrdinal + itemIndex, !isEnded(page, page.getHash(itemIndex)));
+                }
+            }
+        }
+    }
+
+    /** Returns the newest header of a document, or null if the search may not see it. */
+    private @Nullable EntryReference findMatchingHeader(DocumentPage page, int documentIndex) {
+        if (!page.equals(resolvedPage) || documentIndex != resolvedIndex) {
+            resolvedPage = page;
+            resolvedIndex = documentIndex;
+            newerEntries = postings.listNewerEntries(page, documentIndex);
+            EntryReference header =
+                    newerEntries.isEmpty() ? new EntryReference(page, documentIndex) : newerEntries.getFirst();
+            matchingHeader = filter.matchesAccess(header.source().documents.getAccess(header.documentIndex()))
+                            && !isExcluded(header)
+                    ? header
+                    : null;
+        }
+        return matchingHeader;
+    }
+
+    /** {@code hash} is that of a chunk of the last resolved document. */
+    private boolean isEnded(DocumentPage page, ChunkHash hash) {
+        for (EntryReference newer : newerEntries) {
+            if (page.isEndedBy(newer, hash)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isExcluded(EntryReference header) {
+        return !excludedKeys.isEmpty() && excludedKeys.contains(header.getKey());
+    }
+}

@@ -1,0 +1,92 @@
+package com.worthwise.store.postings;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.AccessFilter;
+import com.worthwise.extent.BatchRouter;
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.EntryBuffer;
+import com.worthwise.extent.Segment;
+import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Adds changes of the postings to a write batch of a {@link PostingsDatabase}, and routes them to its buffer. */
+public final class PostingsChanges implements BatchRouter {
+    // No database has these tables.
+    private static final Table HEADERS = new Table("postings_headers", Table.Layout.QUEUE);
+    private static final Table ITEMS = new Table("postings_items", Table.Layout.QUEUE);
+
+    PostingsChanges() {}
+
+    /**
+     * Replaces the postings of {@code document}. Of its {@code chunks}, it analyzes those that {@code isIndexed} rejects, and returns their number.
+     *
+     * @param endedChunkCount about how many indexed chunks this ends
+     */
+    public static int putDocument(
+            WriteBatch batch,
+            KeywordDocument document,
+            List<KeywordDocument.Chunk> chunks,
+            Predicate<KeywordDocument.Chunk> isIndexed,
+            int endedChunkCount) {
+        byte[] key = document.key().toByteArray();
+        List<ChunkHash> inheritedHashes = new ArrayList<>(chunks.size());
+        List<byte[]> items = new ArrayList<>();
+        for (KeywordDocument.Chunk chunk : chunks) {
+            ChunkHash hash = PostingsItems.toItemHash(chunk.hash());
+            if (isIndexed.test(chunk)) {
+                inheritedHashes.add(hash);
+            } else {
+                items.add(PostingsItems.createBufferedItem(hash, chunk.analyzeTerms()));
+            }
+        }
+        // The header comes first and lists no new chunk, so it ends an earlier item with that hash and another title.
+        putHeader(
+                batch,
+                DocumentEntry.createHeader(key, document.version(), encodeAccess(document), inheritedHashes),
+                endedChunkCount);
+        items.forEach(item -> batch.put(ITEMS, key, item));
+        return items.size();
+    }
+
+    public static void deleteDocument(WriteBatch batch, byte[] documentKey, int chunkCount) {
+        putHeader(batch, DocumentEntry.createDeletion(documentKey), chunkCount);
+    }
+
+    public static void deleteWorkspace(WriteBatch batch, ByteString workspaceKey) {
+        batch.delete(HEADERS, workspaceKey.toByteArray());
+    }
+
+    static ByteString encodeAccess(KeywordDocument document) {
+        return AccessFilter.encodeAccess(
+                document.metadata().getReadersList(),
+                document.metadata().getHeader().getAttributesList());
+    }
+
+    @Override
+    public WriteBatch routeBatch(WriteBatch batch, EntryBuffer buffer, List<Segment> segments) {
+        WriteBatch rowMutations = new WriteBatch();
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            switch (mutation) {
+                case WriteBatch.Put put when put.table().equals(HEADERS) -> buffer.addHeader(put.key(), put.value());
+                case WriteBatch.Put put when put.table().equals(ITEMS) -> buffer.addItem(put.key(), put.value());
+                case WriteBatch.Delete delete
+                when delete.table().equals(HEADERS) -> buffer.deleteWorkspace(delete.key(), segments);
+                case WriteBatch.Delete delete when delete.table().equals(ITEMS) -> buffer.countRemovals(1);
+                default -> rowMutations.addMutation(mutation);
+            }
+        }
+        return rowMutations;
+    }
+
+    private static void putHeader(WriteBatch batch, DocumentEntry header, int endedChunkCount) {
+        batch.put(HEADERS, header.key, header.encodeHeader());
+        for (int count = 0; count < endedChunkCount; count++) {
+            batch.delete(ITEMS, header.key);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package com.worthwise.store.postings;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.LayeredDatabase;
+import com.worthwise.extent.Segment;
+import com.worthwise.extent.WorkspaceLayers;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The database of a text replica: its rows, and the postings that {@link PostingsChanges} adds to their batches. Postings that are
+ * damaged or of an older format are deleted when it opens, which leaves them to a backfill.
+ */
+public final class PostingsDatabase extends LayeredDatabase {
+    /** Has no rows. A cursor on it is a {@link ScrubCursor}. */
+    private static final Table SEGMENTS = new Table("postings_segments", Table.Layout.QUEUE);
+
+    /** The tables that the replica must list, besides those of its rows. */
+    public static final List<Table> LOCAL_TABLES = List.of(PostingsCoverage.TABLE, SEGMENTS);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostingsDatabase.class);
+
+    /** Holds the Lucene index of an earlier release. */
+    private static final String OBSOLETE_DIRECTORY = "/keyword";
+
+    private final PostingsContext context;
+    private final String path;
+    private volatile PostingsCoverage coverage;
+
+    private PostingsDatabase(
+            PostingsContext context, RowFormat format, String path, List<Table> tables, boolean damaged) {
+        super(
+                context,
+                format,
+                path,
+                tables.stream().filter(table -> !table.equals(SEGMENTS)).toList(),
+                new PostingsChanges(),
+                rows -> preparePostings(context, path, rows, tables.getFirst(), damaged));
+        this.context = context;
+        this.path = path;
+        coverage = Objects.requireNonNull(PostingsCoverage.readCoverage(rows));
+    }
+
+    /** Opens or creates the database at {@code path}. The first of {@code tables} has a row for each document. */
+    public static PostingsDatabase openDatabase(
+            PostingsContext context, RowFormat format, String path, List<Table> tables) {
+        context.disk.deletePath(path + OBSOLETE_DIRECTORY);
+        try {
+            return new PostingsDatabase(context, format, path, tables, context.takeDamageReport(path));
+        } catch (DiskException e) {
+            // If the damage is in the rows, the second attempt fails too.
+            if (!context.takeDamageReport(path) && (e.getKind() != DiskException.Kind.CORRUPT || e.isReadError())) {
+                throw e;
+            }
+            return new PostingsDatabase(context, format, path, tables, true);
+        }
+    }
+
+    /** Returns false, after it has reset the coverage, if the stored postings must be deleted. */
+    private static boolean preparePostings(
+            PostingsContext context, String path, Database rows, Table documentTable, boolean damaged) {
+        if (!damaged && PostingsCoverage.readCoverage(rows) != null) {
+            return true;
+        }
+        boolean hasDocuments = hasRows(rows, documentTable);
+        boolean hadPostings = hasRows(rows, PostingsCoverage.TABLE);
+        WriteBatch batch = new WriteBatch();
+        if (hadPostings) {
+            batch.deleteRange(PostingsCoverage.TABLE, new byte[0], new byte[0]);
+        }
+        (hasDocuments ? PostingsCoverage.EMPTY : PostingsCoverage.COMPLETE).putRow(batch);
+        rows.write(batch);
+        if (damaged) {
+            LOGGER.error("rebuilding damaged keyword postings: path={}", path);
+            context.discardedPostings.increment();
+        }
+        return !hadPostings;
+    }
+
+    private static boolean hasRows(Database rows, Table table) {
+        try (Cursor cursor = rows.openCursor(table, new byte[0], new byte[0])) {
+            return cursor.advance();
+        }
+    }
+
+    /** Read it before a search, which then sees at least those postings. */
+    public PostingsCoverage getCoverage() {
+        return coverage;
+    }
+
+    /** Returns the response to {@code request}, without its freshness. {@code deadline} is asked between steps. */
+    public SearchKeywordsResponse.Builder searchWorkspace(SearchKeywordsRequest request, SearchDeadline deadline) {
+        // The vector store counts the same search in the same cache, under the first bytes of the key.
+        double logRate = context.cache.recordSearch(request.getWorkspaceKey().substring(1));
+        try (WorkspaceLayers workspace = new WorkspaceLayers(context, layers, request.getWorkspaceKey(), null);
+                PostingsSearch search = new PostingsSearch(context, workspace, logRate, request, deadline)) {
+            return search.runSearch();
+        }
+    }
+
+    /** Returns the number of document pages, of up to 256 chunks, that the workspace has in segments. */
+    public int countPages(ByteString workspaceKey) {
+        byte[] key = workspaceKey.toByteArray();
+        int pageCount = 0;
+        for (Segment segment : layers.getSegments()) {
+            Segment.ExtentRange range = segment.findWorkspace(key);
+            pageCount += range.endIndex() - range.startIndex();
+        }
+        return pageCount;
+    }
+
+    @Override
+    public synchronized PostingsSnapshot createSnapshot() {
+        return new PostingsSnapshot(rows.createSnapshot(), layers.createView(ByteString.EMPTY), coverage);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return table.equals(SEGMENTS)
+                ? new ScrubCursor(layers.createSegmentView(), startKey)
+                : rows.openCursor(table, startKey, endKey);
+    }
+
+    /** Only the replica's loop may call it. */
+    @Override
+    public void write(WriteBatch batch) {
+        super.write(batch);
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            if (mutation instanceof WriteBatch.Put put && put.table().equals(PostingsCoverage.TABLE)) {
+                coverage = PostingsCoverage.parseRow(put.value());
+            }
+        }
+    }
+
+    /** It precedes the installation of copied files, so damage is the caller's to handle. */
+    @Override
+    public void verifyChecksums() {
+        rows.verifyChecksums();
+        try {
+            verifyTable(SEGMENTS);
+        } finally {
+            context.takeDamageReport(path);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package com.worthwise.store.postings;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.BlockWindow;
+import com.worthwise.extent.Checksums;
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.ExtentEntry;
+import com.worthwise.extent.ExtentFormat;
+import com.worthwise.extent.Segment;
+import com.worthwise.keyword.MergeInput;
+import com.worthwise.keyword.RunOutput;
+import com.worthwise.keyword.RunSize;
+import com.worthwise.keyword.TermRunMerger;
+import com.worthwise.keyword.TermRunWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes {@link PageExtent}s. It inverts buffered items into a term run, and merges the runs that stored items come from. */
+final class PostingsEncoder implements ExtentFormat.ItemEncoder {
+    // A search of a large workspace reads a page for each of its best chunks.
+    private static final int MAX_PAGE_CHUNK_COUNT = 256;
+    private static final int MAX_PAGE_DOCUMENT_BYTES = 8 << 10;
+    private static final int MAX_PAGE_ACCESS_BYTES = 256 << 10;
+
+    private static final int MAX_PRELOADED_BYTES = 4 << 20;
+
+    private final int maxRunChunkCount;
+    private final List<InputReader> readers = new ArrayList<>();
+    private final Int2ObjectMap<Input> inputsById = new Int2ObjectOpenHashMap<>();
+    private int lastInputId;
+    private long preloadedBytes;
+
+    // The run that is being collected.
+    private final List<ByteBuffer> bufferedTerms = new ArrayList<>();
+    private final List<Input> usedInputs = new ArrayList<>();
+    private int chunkCount;
+    private int pageCount;
+
+    /** A run that a reader has reached. */
+    private static final class Input {
+        final int id;
+        final RunLocation location;
+
+        @Nullable
+        SequentialRun preloadedRun;
+
+        /** Empty unless the run that is being collected has one of its chunks. */
+        int[] newOrdinals = {};
+
+        Input(int id, RunLocation location) {
+            this.id = id;
+            this.location = location;
+        }
+
+        SequentialRun openRun() {
+            return preloadedRun != null
+                    ? preloadedRun
+                    : SequentialRun.openRun(location, new BlockWindow(location.segment));
+        }
+    }
+
+    /** Its payload is the ID of an input and an ordinal in that. */
+    private final class InputReader extends PageReader {
+        private @Nullable Input input;
+
+        InputReader(Segment segment) {
+            super(segment);
+        }
+
+        @Override
+        void enterPage(RunLocation location, PageExtent enteredPage, BlockWindow blocks) {
+            if (input == null || !input.location.equals(location)) {
+                input = new Input(++lastInputId, location);
+                inputsById.put(input.id, input);
+            }
+            // A short run is in the window that held its last page, so this spares a read.
+            if (enteredPage.getRunPieceCount() == 1 && preloadedBytes < MAX_PRELOADED_BYTES) {
+                input.preloadedRun = SequentialRun.openRun(location, blocks);
+                preloadedBytes += enteredPage.getRunBytes();
+            }
+        }
+
+        @Override
+        long getPayload(int ordinal) {
+            return (long) Objects.requireNonNull(input).id << Integer.SIZE | ordinal;
+        }
+    }
+
+    PostingsEncoder(int maxRunChunkCount) {
+        this.maxRunChunkCount = maxRunChunkCount;
+    }
+
+    @Override
+    public ExtentFormat.ItemReader createReader(Segment input) {
+        readers.add(new InputReader(input));
+        return readers.getLast();
+    }
+
+    @Override
+    public boolean isFull(int itemCount, long documentBytes, long accessBytes) {
+        return itemCount >= MAX_PAGE_CHUNK_COUNT
+                || documentBytes >= MAX_PAGE_DOCUMENT_BYTES
+                || accessBytes >= MAX_PAGE_ACCESS_BYTES;
+    }
+
+    @Override
+    public ExtentEntry.Layout writeItems(
+            ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, ExtentFormat.BlockSink sink) {
+        int firstOrdinal = chunkCount;
+        int itemCount = 0;
+        for (DocumentEntry entry : entries) {
+            itemCount += entry.items.size();
+        }
+        ByteBuffer hashes = ByteBuffer.allocate(itemCount * PageExtent.HASH_SUFFIX_BYTES + Checksums.BYTES);
+        for (DocumentEntry entry : entries) {
+            for (byte[] item : entry.items) {
+                hashes.put(item, Integer.BYTES, PageExtent.HASH_SUFFIX_BYTES);
+                addItem(item);
+            }
+        }
+        if (itemCount > 0) {
+            sink.writeBlock(hashes.array());
+        }
+        int pageIndex = pageCount++;
+        if (!endsWorkspace && chunkCount < maxRunChunkCount) {
+            return new ExtentEntry.Layout(0, firstOrdinal, pageIndex);
+        }
+        RunSize size = chunkCount == 0 ? new RunSize(0, 0) : writeRun(sink);
+        startNextRun();
+        return new ExtentEntry.Layout(0, firstOrdinal, pageIndex, Math.toIntExact(size.sizeBytes()), size.rootBytes());
+    }
+
+    private void addItem(byte[] item) {
+        if (PostingsItems.isStored(item)) {
+            long payload = PostingsItems.getPayload(item);
+            Input input = inputsById.get((int) (payload >>> Integer.SIZE));
+            if (input.newOrdinals.length == 0) {
+                input.newOrdinals = new int[input.location.getChunkCount()];
+                Arrays.fill(input.newOrdinals, -1);
+                usedInputs.add(input);
+            }
+            input.newOrdinals[(int) payload] = chunkCount;
+        } else {
+            bufferedTerms.add(PostingsItems.getTerms(item));
+        }
+        chunkCount++;
+    }
+
+    /** A part comes from either a buffer or segments, so all its items are of one kind. */
+    private RunSize writeRun(ExtentFormat.BlockSink sink) {
+        PieceWriter output = new PieceWriter(sink);
+        RunSize size = usedInputs.isEmpty() ? TermRunWriter.writeRun(bufferedTerms, output) : mergeInputs(output);
+        output.writeChecksums();
+        return size;
+    }
+
+    private RunSize mergeInputs(RunOutput output) {
+        List<MergeInput> inputs = new ArrayList<>(usedInputs.size());
+        for (Input input : usedInputs) {
+            SequentialRun run = input.openRun();
+            ByteBuffer bytes = run.wholeBytes();
+            if (bytes != null && usedInputs.size() == 1 && input.newOrdinals.length == chunkCount) {
+                output.appendBytes(bytes.array(), bytes.arrayOffset(), bytes.limit());
+                return new RunSize(bytes.limit(), input.location.lastPage.getRootBytes());
+            }
+            inputs.add(new MergeInput(run.run(), input.newOrdinals, run.input()));
+        }
+        return TermRunMerger.mergeRuns(inputs, output);
+    }
+
+    /** The cursor is one entry ahead of this encoder, so the current input of each reader is still needed. */
+    private void startNextRun() {
+        inputsById.clear();
+        preloadedBytes = 0;
+        for (InputReader reader : readers) {
+            if (reader.input != null) {
+                reader.input.newOrdinals = new int[0];
+                inputsById.put(reader.input.id, reader.input);
+            }
+        }
+        bufferedTerms.clear();
+        usedInputs.clear();
+        chunkCount = 0;
+        pageCount = 0;
+    }
+}

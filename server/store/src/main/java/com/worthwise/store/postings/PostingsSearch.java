@@ -1,0 +1,154 @@
+package com.worthwise.store.postings;
+
+import com.worthwise.extent.SectionReader;
+import com.worthwise.extent.WorkspaceLayers;
+import com.worthwise.keyword.ChunkSource;
+import com.worthwise.keyword.ScoredChunk;
+import com.worthwise.keyword.SearchStorage;
+import com.worthwise.keyword.TermSearch;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One keyword search of one workspace. It provides a {@link TermSearch} with pages and selected chunks. */
+final class PostingsSearch implements SearchStorage, AutoCloseable {
+    /** A single page serves only some searches of its workspace, so the cache counts a quarter of their rate. */
+    private static final double PAGE_LOG_RATE_OFFSET = -2;
+
+    /** Bounds the document pages in memory. */
+    private static final int MAX_SELECTION_COUNT = 256;
+
+    private final PostingsContext context;
+    private final SearchKeywordsRequest request;
+    private final SearchDeadline deadline;
+    private final double pageLogRate;
+    private final WorkspacePostings postings;
+    private final ChunkSelector selector;
+
+    /** The sources that have chunks, as the term search numbers them. */
+    private final List<PostingsSource> sources = new ArrayList<>();
+
+    private final IntArrayList searchedChunkCounts = new IntArrayList();
+    private final Long2ObjectMap<Candidate.Builder> candidatesByChunk = new Long2ObjectOpenHashMap<>();
+    private SectionReader termPages;
+    private long examinedCount;
+    private boolean incomplete;
+
+    PostingsSearch(
+            PostingsContext context,
+            WorkspaceLayers workspace,
+            double logRate,
+            SearchKeywordsRequest request,
+            SearchDeadline deadline) {
+        this.context = context;
+        this.request = request;
+        this.deadline = deadline;
+        pageLogRate = logRate + PAGE_LOG_RATE_OFFSET;
+        postings = new WorkspacePostings(context, workspace, logRate);
+        selector = new ChunkSelector(context, postings, pageLogRate, request);
+        termPages = new SectionReader(context, pageLogRate);
+    }
+
+    SearchKeywordsResponse.Builder runSearch() {
+        postings.readSections();
+        List<BitSet> endedChunks = postings.findEndedChunks();
+        List<ChunkSource> chunkSources = new ArrayList<>();
+        for (int index = 0; index < postings.sources.size(); index++) {
+            PostingsSource source = postings.sources.get(index);
+            if (source.getChunkCount() > 0) {
+                sources.add(source);
+                chunkSources.add(source.openPostings(endedChunks == null ? null : endedChunks.get(index)));
+                searchedChunkCounts.add(chunkSources.getLast().getChunkCount());
+            }
+        }
+        TermSearch search = new TermSearch(request, chunkSources, this);
+        SearchKeywordsResponse.Builder response = SearchKeywordsResponse.newBuilder();
+        if (!request.hasStatistics()) {
+            response.setStatistics(search.computeStatistics());
+        }
+        for (ScoredChunk chunk : search.findChunks(
+                request.hasStatistics() ? request.getStatistics() : response.getStatistics(),
+                request.getCandidateCount())) {
+            response.addCandidates(candidatesByChunk
+                    .get((long) chunk.sourceIndex() << Integer.SIZE | chunk.ordinal())
+                    .setScore(chunk.score()));
+        }
+        return response.setExhausted(response.getCandidatesCount() < request.getCandidateCount())
+                .setIncomplete(incomplete);
+    }
+
+    @Override
+    public List<ByteBuffer> readPages(List<PageRange> ranges) {
+        deadline.requireNotExpired();
+        termPages.close();
+        termPages = new SectionReader(context, pageLogRate);
+        List<ByteBuffer> pages = new ArrayList<>(ranges.size());
+        for (PageRange range : ranges) {
+            RunLocation run = ((RunSource) sources.get(range.sourceIndex())).location;
+            pages.add(termPages
+                    .requestSection(run.getRunSection(range.offset(), range.sizeBytes()))
+                    .asByteBuffer());
+        }
+        termPages.readRequestedSections();
+        return pages;
+    }
+
+    @Override
+    public BitSet selectChunks(long[] chunks) {
+        BitSet selected = new BitSet();
+        for (int start = 0; start < chunks.length && !mustStop(); start += MAX_SELECTION_COUNT) {
+            int[] ordinals = new int[Math.min(MAX_SELECTION_COUNT, chunks.length - start)];
+            List<PostingsSource> chunkSources = new ArrayList<>(ordinals.length);
+            for (int index = 0; index < ordinals.length; index++) {
+                chunkSources.add(sources.get((int) (chunks[start + index] >>> Integer.SIZE)));
+                ordinals[index] = chunkSources.getLast().toOrdinal((int) chunks[start + index]);
+            }
+            List<Candidate.@Nullable Builder> candidates = selector.selectChunks(chunkSources, ordinals);
+            for (int index = 0; index < ordinals.length; index++) {
+                Candidate.Builder candidate = candidates.get(index);
+                if (candidate != null) {
+                    candidatesByChunk.put(chunks[start + index], candidate);
+                    selected.set(start + index);
+                }
+            }
+            examinedCount += ordinals.length;
+        }
+        return selected;
+    }
+
+    @Override
+    public BitSet selectAllChunks(int sourceIndex) {
+        PostingsSource source = sources.get(sourceIndex);
+        BitSet selected = selector.selectAllChunks(source, this::mustStop);
+        if (source instanceof RunSource) {
+            return selected;
+        }
+        BitSet searched = new BitSet();
+        for (int index = 0; index < searchedChunkCounts.getInt(sourceIndex); index++) {
+            searched.set(index, selected.get(source.toOrdinal(index)));
+        }
+        return searched;
+    }
+
+    @Override
+    public void close() {
+        termPages.close();
+        postings.close();
+    }
+
+    /** Only a search that has rejected chunks stops early. */
+    private boolean mustStop() {
+        deadline.requireNotExpired();
+        incomplete |=
+                examinedCount > Math.max(MAX_SELECTION_COUNT, 2L * request.getCandidateCount()) && deadline.isNear();
+        return incomplete;
+    }
+}

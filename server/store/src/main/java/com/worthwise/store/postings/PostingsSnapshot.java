@@ -1,0 +1,92 @@
+package com.worthwise.store.postings;
+
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.MergingCursor;
+import com.worthwise.keyword.ChunkTerms;
+import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.protocol.ChunkHash;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of the rows and the postings of a {@link PostingsDatabase}. */
+public final class PostingsSnapshot implements Database.Snapshot {
+    private final Database.Snapshot rows;
+    private final LayerSet.View layers;
+    private final PostingsCoverage coverage;
+    private @Nullable MergingCursor entries;
+    private boolean closed;
+
+    PostingsSnapshot(Database.Snapshot rows, LayerSet.View layers, PostingsCoverage coverage) {
+        this.rows = rows;
+        this.layers = layers;
+        this.coverage = coverage;
+    }
+
+    /** Returns false if the postings should hold exactly {@code document}, and do not. It is fastest for ascending keys. */
+    public synchronized boolean matchesDocument(KeywordDocument document) {
+        if (closed) {
+            throw LayerSet.createClosedFailure();
+        }
+        if (!coverage.coversDocument(document.key())) {
+            return true;
+        }
+        Map<ChunkHash, Long> expectedDigests = new HashMap<>();
+        for (KeywordDocument.Chunk chunk : document.listChunks()) {
+            expectedDigests.put(
+                    PostingsItems.toItemHash(chunk.hash()),
+                    ChunkTerms.computeDigest(ByteBuffer.wrap(chunk.analyzeTerms())));
+        }
+        entries = entries == null ? layers.openCursor() : entries;
+        byte[] key = document.key().toByteArray();
+        if (!Arrays.equals(entries.getKey(), key)) {
+            entries.seek(key);
+        }
+        if (!Arrays.equals(entries.getKey(), key)) {
+            return expectedDigests.isEmpty();
+        }
+        DocumentEntry entry = entries.takeEntry();
+        Map<ChunkHash, Long> digests = new HashMap<>();
+        for (byte[] item : entry.items) {
+            digests.put(
+                    DocumentEntry.getItemHash(item),
+                    PostingsItems.isStored(item)
+                            ? PostingsItems.getPayload(item)
+                            : ChunkTerms.computeDigest(PostingsItems.getTerms(item)));
+        }
+        return digests.equals(expectedDigests)
+                && entry.inheritedHashes.isEmpty()
+                && entry.version == document.version()
+                && entry.access.equals(PostingsChanges.encodeAccess(document));
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Table table, byte[] key) {
+        return rows.getValue(table, key);
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
+        return rows.getValues(table, keys);
+    }
+
+    @Override
+    public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
+        return rows.openCursor(table, startKey, endKey);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            layers.close();
+            rows.close();
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package com.worthwise.store.postings;
+
+import com.worthwise.extent.SectionReader;
+import com.worthwise.keyword.ChunkSource;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The buffered chunks or one run of a searched workspace, with the pages of their documents. For one thread. */
+sealed interface PostingsSource permits BufferSource, RunSource {
+    /** Higher for each older layer. */
+    int getLayerIndex();
+
+    int getChunkCount();
+
+    int getPageCount();
+
+    /** Returns a lower bound of the page's document hashes that is above those of earlier pages of the layer. */
+    long getFirstDocumentHash(int pageIndex);
+
+    int findPageByHash(long documentHash);
+
+    int findPageByOrdinal(int ordinal);
+
+    /** Makes a page available from the next batch of {@code reader} until {@link #releasePages}. */
+    default void requestPage(int pageIndex, SectionReader reader) {}
+
+    default void releasePages() {}
+
+    DocumentPage getPage(int pageIndex);
+
+    /** Returns the postings, without {@code endedChunks} if those are known. The source must have chunks. */
+    ChunkSource openPostings(@Nullable BitSet endedChunks);
+
+    /** Returns the ordinal of the chunk that has {@code searchedOrdinal} in the result of {@link #openPostings}. */
+    default int toOrdinal(int searchedOrdinal) {
+        return searchedOrdinal;
+    }
+}

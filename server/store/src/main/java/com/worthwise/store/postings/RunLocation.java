@@ -1,0 +1,132 @@
+package com.worthwise.store.postings;
+
+import com.worthwise.extent.BlockLayout;
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.FileSection;
+import com.worthwise.extent.Segment;
+import com.worthwise.extent.SegmentFile;
+import com.worthwise.keyword.TermRun;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The consecutive {@link PageExtent}s of a segment that share one term run. For one thread. */
+final class RunLocation implements BlockLayout {
+    final Segment segment;
+
+    /** The index of the first page among the extents of the segment. */
+    final int startIndex;
+
+    final PageExtent lastPage;
+    private final Int2ObjectOpenHashMap<PageExtent> earlierPages = new Int2ObjectOpenHashMap<>(0);
+
+    /** Identifies a run for as long as its segment file is open. */
+    record Key(Object fileToken, long offset) {}
+
+    /** One page or the root of a run, which carry checksums of their own. */
+    private record RunPart(SegmentFile file, int sizeBytes) implements BlockLayout {
+        @Override
+        public int getBlockBytes(long fileOffset) {
+            return sizeBytes;
+        }
+
+        @Override
+        public boolean isIntact(byte[] bytes, int offset, int blockBytes) {
+            return TermRun.isIntact(ByteBuffer.wrap(bytes, offset, blockBytes));
+        }
+    }
+
+    private RunLocation(Segment segment, int lastIndex) {
+        this.segment = segment;
+        lastPage = new PageExtent(segment.getExtent(lastIndex));
+        startIndex = lastIndex - lastPage.getPageIndex();
+    }
+
+    /** Returns the runs of one workspace, in key order. */
+    static List<RunLocation> listRuns(Segment.ExtentRange range) {
+        List<RunLocation> runs = new ArrayList<>(1);
+        for (int end = range.endIndex(); end > range.startIndex(); end = runs.getLast().startIndex) {
+            runs.add(new RunLocation(range.segment(), end - 1));
+        }
+        return runs.reversed();
+    }
+
+    static RunLocation findRun(Segment segment, int extentIndex) {
+        Segment.ExtentRange range = segment.findWorkspace(
+                segment.directory.getWorkspaceKey(extentIndex).toByteArray());
+        RunLocation run = new RunLocation(segment, range.endIndex() - 1);
+        while (run.startIndex > extentIndex) {
+            run = new RunLocation(segment, run.startIndex - 1);
+        }
+        return run;
+    }
+
+    Key getKey() {
+        return new Key(file().cacheToken, lastPage.entry().offset());
+    }
+
+    int getPageCount() {
+        return lastPage.getPageIndex() + 1;
+    }
+
+    int getChunkCount() {
+        return lastPage.getFirstOrdinal() + lastPage.entry().itemCount();
+    }
+
+    PageExtent getPage(int pageIndex) {
+        return pageIndex == lastPage.getPageIndex()
+                ? lastPage
+                : earlierPages.computeIfAbsent(
+                        pageIndex, (int _) -> new PageExtent(segment.getExtent(startIndex + pageIndex)));
+    }
+
+    int findPageByOrdinal(int ordinal) {
+        return DocumentList.findFirstIndex(
+                getPageCount() - 1, index -> getPage(index + 1).getFirstOrdinal() > ordinal);
+    }
+
+    int findPageByHash(long documentHash) {
+        return new Segment.ExtentRange(segment, startIndex, startIndex + getPageCount()).findExtent(documentHash)
+                - startIndex;
+    }
+
+    long getOffset() {
+        return getPage(0).entry().offset();
+    }
+
+    /** Returns the size of all pages, without the run. */
+    long getPagesBytes() {
+        return lastPage.getRunOffset() - getOffset();
+    }
+
+    long getSizeBytes() {
+        return lastPage.getEndOffset() - getOffset();
+    }
+
+    /** Returns all pages, and the run too if {@code withRun} is set. That must then have one piece. */
+    FileSection getSection(boolean withRun) {
+        return new FileSection(this, getOffset(), Math.toIntExact(withRun ? getSizeBytes() : getPagesBytes()));
+    }
+
+    FileSection getRootSection() {
+        return getRunSection(lastPage.getRunBytes() - lastPage.getRootBytes(), lastPage.getRootBytes());
+    }
+
+    /** Returns the page at {@code offset} of the term run. */
+    FileSection getRunSection(long offset, int sizeBytes) {
+        return new FileSection(new RunPart(file(), sizeBytes), lastPage.getRunOffset() + offset, sizeBytes);
+    }
+
+    @Override
+    public SegmentFile file() {
+        return segment.file;
+    }
+
+    @Override
+    public int getBlockBytes(long fileOffset) {
+        return getPage(DocumentList.findFirstIndex(
+                        getPageCount() - 1, index -> getPage(index + 1).entry().offset() > fileOffset))
+                .getBlockBytes(fileOffset);
+    }
+}

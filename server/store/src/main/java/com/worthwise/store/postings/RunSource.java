@@ -1,0 +1,120 @@
+package com.worthwise.store.postings;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.SectionReader;
+import com.worthwise.keyword.ChunkSource;
+import com.worthwise.keyword.TermRun;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a segment. A short one is read whole. Of a long one, a search reads the root, and then single pages. */
+final class RunSource implements PostingsSource {
+    /** Above this, a read for each term of a typical query costs less. It is at most one piece of a run. */
+    private static final int MAX_WHOLE_BYTES = PageExtent.RUN_PIECE_BYTES;
+
+    final RunLocation location;
+    private final int layerIndex;
+    private final ByteString workspaceKey;
+    private final boolean whole;
+
+    /** All pages, followed by the run if it is read whole, or else null. */
+    private final @Nullable MemorySegment allPages;
+
+    private final @Nullable MemorySegment root;
+    private final Int2ObjectMap<MemorySegment> requestedPages = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<DocumentPage> pages = new Int2ObjectOpenHashMap<>(0);
+
+    /** Requests the root from {@code reader}, and all pages if they are few or {@code needsAllPages} is set. */
+    RunSource(
+            int layerIndex,
+            ByteString workspaceKey,
+            RunLocation location,
+            boolean needsAllPages,
+            SectionReader reader) {
+        this.layerIndex = layerIndex;
+        this.workspaceKey = workspaceKey;
+        this.location = location;
+        whole = location.getSizeBytes() <= MAX_WHOLE_BYTES;
+        allPages = needsAllPages || location.getPagesBytes() <= MAX_WHOLE_BYTES
+                ? reader.requestSection(location.getSection(whole))
+                : null;
+        root = whole || location.getChunkCount() == 0 ? null : reader.requestSection(location.getRootSection());
+    }
+
+    @Override
+    public int getLayerIndex() {
+        return layerIndex;
+    }
+
+    @Override
+    public int getChunkCount() {
+        return location.getChunkCount();
+    }
+
+    @Override
+    public int getPageCount() {
+        return location.getPageCount();
+    }
+
+    @Override
+    public long getFirstDocumentHash(int pageIndex) {
+        return location.segment.directory.getFirstDocumentHash(location.startIndex + pageIndex);
+    }
+
+    @Override
+    public int findPageByHash(long documentHash) {
+        return location.findPageByHash(documentHash);
+    }
+
+    @Override
+    public int findPageByOrdinal(int ordinal) {
+        return location.findPageByOrdinal(ordinal);
+    }
+
+    @Override
+    public void requestPage(int pageIndex, SectionReader reader) {
+        if (allPages == null && !requestedPages.containsKey(pageIndex)) {
+            requestedPages.put(
+                    pageIndex, reader.requestSection(location.getPage(pageIndex).getSection()));
+        }
+    }
+
+    @Override
+    public void releasePages() {
+        if (allPages == null) {
+            requestedPages.clear();
+            pages.clear();
+        }
+    }
+
+    @Override
+    public DocumentPage getPage(int pageIndex) {
+        DocumentPage page = pages.get(pageIndex);
+        if (page == null) {
+            PageExtent extent = location.getPage(pageIndex);
+            MemorySegment bytes = allPages == null
+                    ? requestedPages.get(pageIndex)
+                    : allPages.asSlice(extent.entry().offset() - location.getOffset());
+            page = new DocumentPage(layerIndex, workspaceKey, extent, bytes.asByteBuffer());
+            pages.put(pageIndex, page);
+        }
+        return page;
+    }
+
+    @Override
+    public ChunkSource openPostings(@Nullable BitSet endedChunks) {
+        return new ChunkSource.Run(
+                whole
+                        ? TermRun.openWholeRun(
+                                Objects.requireNonNull(allPages)
+                                        .asSlice(location.getPagesBytes(), location.lastPage.getRunBytes())
+                                        .asByteBuffer(),
+                                location.lastPage.getRootBytes())
+                        : TermRun.openRun(Objects.requireNonNull(root).asByteBuffer()),
+                endedChunks);
+    }
+}

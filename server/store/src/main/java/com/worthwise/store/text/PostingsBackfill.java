@@ -1,0 +1,161 @@
+package com.worthwise.store.text;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.Keys;
+import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.DiskSpace;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ReplicaHandle;
+import com.worthwise.store.postings.PostingsCoverage;
+import com.worthwise.store.postings.PostingsDatabase;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives postings to the documents that lack them, after an upgrade or damage, in key order and one step at a time. A step reads and analyzes
+ * in the background, and commits on the replica's loop together with the new {@link PostingsCoverage}, so a crash repeats little.
+ */
+final class PostingsBackfill {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PostingsBackfill.class);
+
+    /** In units of {@link DocumentReader#estimateCost}. */
+    private static final int STEP_COST = 2048;
+
+    private static final Duration METADATA_DELAY = Duration.ofMillis(500);
+
+    private final ReplicaHandle replica;
+    private final KeywordContext context;
+    private final PostingsDatabase database;
+    private final DocumentIndexer indexer;
+    private final MetadataBackfill metadataBackfill;
+
+    // What has changed beyond the coverage since the running step began.
+    private final Set<ByteString> changedKeys = new LinkedHashSet<>();
+    private final Set<ByteString> deletedWorkspaceKeys = new HashSet<>();
+
+    private boolean stepRunning;
+    private boolean active;
+
+    /** The postings of the documents up to {@code coverage}, by document key. */
+    private record Step(Map<ByteString, WriteBatch> postingsByKey, PostingsCoverage coverage, boolean lacksMetadata) {}
+
+    PostingsBackfill(
+            ReplicaHandle replica, KeywordContext context, PostingsDatabase database, DocumentIndexer indexer) {
+        this.replica = replica;
+        this.context = context;
+        this.database = database;
+        this.indexer = indexer;
+        metadataBackfill = new MetadataBackfill(replica);
+    }
+
+    void start() {
+        if (database.getCoverage().backfillKey() != null) {
+            LOGGER.info("building the keyword postings: replicaId={}", replica.getReplicaId());
+            active = true;
+            context.backfillingReplicas.incrementAndGet();
+            replica.getLoop().execute(this::startStep);
+        }
+    }
+
+    void recordChange(ByteString documentKey) {
+        if (stepRunning) {
+            changedKeys.add(ByteString.copyFrom(documentKey.asReadOnlyByteBuffer()));
+        }
+    }
+
+    void recordWorkspaceDeletion(ByteString workspaceKey) {
+        if (stepRunning) {
+            deletedWorkspaceKeys.add(ByteString.copyFrom(workspaceKey.asReadOnlyByteBuffer()));
+        }
+    }
+
+    void close() {
+        if (active) {
+            active = false;
+            context.backfillingReplicas.decrementAndGet();
+        }
+    }
+
+    private void startStep() {
+        ByteString startKey = database.getCoverage().backfillKey();
+        if (startKey == null) {
+            LOGGER.info("built the keyword postings: replicaId={}", replica.getReplicaId());
+            close();
+        } else if (context.environment.getDisk().getSpace().isNearlyFull()) {
+            replica.getLoop().schedule(DiskSpace.RETRY_DELAY, this::startStep);
+        } else {
+            stepRunning = true;
+            replica.runOnExecutor(context.backfillExecutor, () -> {
+                Step step = prepareStep(startKey);
+                replica.getLoop().execute(() -> commitStep(step));
+            });
+        }
+    }
+
+    private Step prepareStep(ByteString startKey) {
+        Map<ByteString, WriteBatch> postingsByKey = new LinkedHashMap<>();
+        try (Database.Snapshot snapshot = database.createSnapshot();
+                DatabaseReader.Cursor cursor =
+                        snapshot.openCursor(TextStore.DOCUMENTS, startKey.toByteArray(), new byte[0])) {
+            DocumentReader reader = new DocumentReader(
+                    snapshot,
+                    document -> indexer.indexDocument(
+                            document, postingsByKey.computeIfAbsent(document.key(), _ -> new WriteBatch())));
+            ByteString previousBoundary = ByteString.EMPTY;
+            for (long cost = 0; cursor.advance(); ) {
+                byte[] row = cursor.getValue();
+                // The position omits the document ID, which an erasure could not remove from it.
+                ByteString boundary = Keys.removeDocumentId(UnsafeByteOperations.unsafeWrap(cursor.getKey()));
+                if (!TextLayout.hasMetadata(row) || (cost >= STEP_COST && !boundary.equals(previousBoundary))) {
+                    reader.readBatch();
+                    return new Step(postingsByKey, new PostingsCoverage(boundary), !TextLayout.hasMetadata(row));
+                }
+                reader.addDocument(cursor.getKey(), row);
+                cost += DocumentReader.estimateCost(row);
+                previousBoundary = boundary;
+            }
+            reader.readBatch();
+            return new Step(postingsByKey, PostingsCoverage.COMPLETE, false);
+        }
+    }
+
+    private void commitStep(Step step) {
+        WriteBatch batch = new WriteBatch();
+        step.postingsByKey.forEach((key, postings) -> {
+            if (step.coverage.coversDocument(key)
+                    && !changedKeys.contains(key)
+                    && !deletedWorkspaceKeys.contains(Keys.getWorkspaceKey(key))) {
+                postings.getMutations().forEach(batch::addMutation);
+            }
+        });
+        DocumentReader reader = new DocumentReader(database, document -> indexer.indexDocument(document, batch));
+        for (ByteString key : changedKeys) {
+            byte[] row = step.coverage.coversDocument(key)
+                    ? database.getValue(TextStore.DOCUMENTS, key.toByteArray())
+                    : null;
+            if (row != null) {
+                reader.addDocument(key.toByteArray(), row);
+            }
+        }
+        reader.readBatch();
+        step.coverage.putRow(batch);
+        database.write(batch);
+        stepRunning = false;
+        changedKeys.clear();
+        deletedWorkspaceKeys.clear();
+        replica.recheckWaitingReads();
+        if (step.lacksMetadata) {
+            metadataBackfill.start(Objects.requireNonNull(step.coverage.backfillKey()));
+        }
+        replica.getLoop().schedule(step.lacksMetadata ? METADATA_DELAY : Duration.ZERO, this::startStep);
+    }
+}

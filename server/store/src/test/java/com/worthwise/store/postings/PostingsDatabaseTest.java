@@ -1,0 +1,463 @@
+package com.worthwise.store.postings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.extent.ExtentMetrics;
+import com.worthwise.extent.SectionCache;
+import com.worthwise.keyword.ChunkSource;
+import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.QueryTerms;
+import com.worthwise.keyword.SearchStorage;
+import com.worthwise.keyword.TermSearch;
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.MetadataRow;
+import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.message.SearchKeywordsResponse;
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.ScrubPass;
+import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.format.RowFormat;
+import com.worthwise.runtime.format.StoredFormat;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares searches with a plain scan of the analyzed chunks. */
+class PostingsDatabaseTest {
+    private static final String ADDRESS = "node:1";
+    private static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES);
+    private static final List<Table> TABLES = Stream.concat(
+                    Stream.of(DOCUMENTS), PostingsDatabase.LOCAL_TABLES.stream())
+            .toList();
+    private static final RowFormat FORMAT = new RowFormat(StoredFormat.VECTOR_SEGMENT, Map.of());
+
+    private final Simulation simulation = new Simulation(1);
+    private final NavigableMap<ByteString, Page> pagesByKey = new TreeMap<>(Keys::compareKeys);
+    private SplittableRandom random = new SplittableRandom(1);
+    private SimulatedNode node;
+    private PostingsContext context;
+    private PostingsDatabase database;
+    private long version;
+    private boolean nearDeadline;
+
+    /** {@code texts} are the distinct chunks. */
+    private record Page(long version, String title, String reader, List<String> texts) {
+        KeywordDocument toDocument(ByteString key) {
+            byte[] text = String.join("", texts).getBytes(StandardCharsets.UTF_8);
+            ChunkList.Builder chunks = new ChunkList.Builder(text);
+            int start = 0;
+            for (String chunk : texts) {
+                chunks.addChunk(start, chunk.length());
+                start += chunk.length();
+            }
+            MetadataRow metadata = MetadataRow.newBuilder()
+                    .setHeader(DocumentHeader.newBuilder().setTitle(title))
+                    .addReaders(reader)
+                    .build();
+            return new KeywordDocument(
+                    key,
+                    version,
+                    metadata,
+                    new DocumentText(chunks.build(), new PageText(PageText.compressText(text)), null));
+        }
+    }
+
+    /** The smallest budget cuts runs at 256 chunks, and the largest gives buffers a summary. */
+    @ParameterizedTest
+    @CsvSource({"1, 8192, 0", "2, 60000, 100000", "3, 60000, 0", "4, 4000000, 10000000"})
+    void scoresEqualAPlainScanThroughEditsMergesAndCrashes(long seed, long heapBytes, long cacheBytes) {
+        random = new SplittableRandom(seed);
+        startNode(heapBytes, cacheBytes);
+        for (int round = 0; round < 40; round++) {
+            for (int count = random.nextInt(400); count > 0; count--) {
+                editPage(
+                        random.nextInt(5) > 0
+                                ? createKey("large", random.nextInt(900))
+                                : createKey("w" + random.nextInt(6), random.nextInt(12)));
+            }
+            switch (random.nextInt(12)) {
+                case 0 -> {
+                    database.flush();
+                    node.crash();
+                    startNode(heapBytes, cacheBytes);
+                }
+                case 1 -> simulation.waitForResult(database.eraseObsoleteData());
+                case 2, 3 -> deleteWorkspace(random.nextInt(4) == 0 ? "large" : "w" + random.nextInt(6));
+                default -> simulation.runFor(Duration.ofMillis(random.nextInt(200)));
+            }
+            for (String workspaceId : List.of("large", "large", "w" + random.nextInt(6))) {
+                assertSearchEqualsScan(workspaceId, "u" + random.nextInt(3), 1 + random.nextInt(300), true);
+            }
+        }
+        assertPostingsMatchPages();
+        database.verifyChecksums();
+        assertThat(context.discardedPostings.count()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400_000, 8_000_000})
+    void largeWorkspaceReturnsOnlyLiveAndVisibleChunks(long heapBytes) {
+        startNode(heapBytes, 0);
+        importLargeWorkspace();
+        for (int round = 0; round < 4; round++) {
+            for (int count = 0; count < 1000; count++) {
+                editPage(createKey("large", random.nextInt(9000)));
+            }
+            ByteString key = createKey("large", 100 + round);
+            putPage(key, "w1", "rare", pagesByKey.containsKey(key) ? pagesByKey.get(key).texts : List.of());
+            simulation.runFor(Duration.ofSeconds(1));
+            assertSearchEqualsScan("large", "u1", 50, false);
+            assertSearchEqualsScan("large", "rare", 50, false);
+        }
+        assertPostingsMatchPages();
+    }
+
+    @Test
+    void uncachedSearchOfALargeWorkspaceReadsLittleOfIt() {
+        startNode(8_000_000, 0);
+        importLargeWorkspace();
+
+        assertThat(search(createRequest("large", "u1", 10)).getCandidatesCount())
+                .isEqualTo(10);
+        assertThat(context.metrics.extentReadBytes.count()).isLessThan(database.getSizeBytes() / 3.0);
+    }
+
+    @Test
+    void searchThatRejectsChunksUntilNearItsDeadlineIsIncomplete() {
+        startNode(8_000_000, 0);
+        importLargeWorkspace();
+        nearDeadline = true;
+
+        assertThat(search(createRequest("large", "u1", 10)).getIncomplete()).isFalse();
+        assertThat(search(createRequest("large", "nobody", 10)).getIncomplete()).isTrue();
+    }
+
+    @Test
+    void comparisonDetectsOtherTermsReadersAndVersions() {
+        startNode(60_000, 0);
+        ByteString key = createKey("w", 0);
+        putPage(key, "title", "ann", List.of("first", "second"));
+        for (int round = 0; round < 2; round++) {
+            try (PostingsSnapshot snapshot = database.createSnapshot()) {
+                assertThat(snapshot.matchesDocument(pagesByKey.get(key).toDocument(key)))
+                        .isTrue();
+                assertThat(List.of(
+                                new Page(1, "other", "ann", List.of("first", "second")),
+                                new Page(1, "title", "bob", List.of("first", "second")),
+                                new Page(2, "title", "ann", List.of("first", "second")),
+                                new Page(1, "title", "ann", List.of("first")),
+                                new Page(1, "title", "ann", List.of("first", "second", "third"))))
+                        .noneMatch(page -> snapshot.matchesDocument(page.toDocument(key)));
+                assertThat(snapshot.matchesDocument(pagesByKey.get(key).toDocument(createKey("w", 1))))
+                        .isFalse();
+            }
+            simulation.waitForResult(database.eraseObsoleteData());
+        }
+    }
+
+    @Test
+    void scrubFindsDamageAnywhereAndTheNextOpeningDiscardsThePostings() {
+        startNode(8_000_000, 0);
+        importLargeWorkspace();
+        String path = simulation.getDisk(ADDRESS).listPaths().stream()
+                .filter(name -> name.contains("/segments/"))
+                .findFirst()
+                .orElseThrow();
+        try (DiskFile file = node.getDisk().openFile(path)) {
+            // The directory at the end is checked when the segment opens.
+            for (long offset = 0; offset < file.getSizeBytes() * 99 / 100; offset += file.getSizeBytes() / 23) {
+                flipBit(file, offset);
+                assertThatThrownBy(this::scrubDatabase).hasMessageContaining("the keyword postings are damaged");
+                flipBit(file, offset);
+            }
+        }
+        scrubDatabase();
+        database.close();
+        database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
+
+        assertThat(database.getCoverage()).isEqualTo(PostingsCoverage.EMPTY);
+        assertThat(simulation.getDisk(ADDRESS).listPaths()).doesNotContain(path);
+        assertThat(database.getValue(DOCUMENTS, pagesByKey.firstKey().toByteArray()))
+                .isNotNull();
+    }
+
+    @Test
+    void postingsOfAnOlderFormatAreLeftToTheBackfill() {
+        startNode(60_000, 0);
+        putPage(createKey("w", 0), "w1", "u0", List.of());
+        WriteBatch batch = new WriteBatch();
+        batch.put(PostingsCoverage.TABLE, new byte[] {1}, new byte[] {0, 0, 0, 2, 0});
+        database.write(batch);
+        database.flush();
+        node.crash();
+        startNode(60_000, 0);
+
+        assertThat(database.getCoverage()).isEqualTo(PostingsCoverage.EMPTY);
+        assertThat(search(createRequest("w", "u0", 10)).getStatistics().getChunkCount())
+                .isZero();
+        assertThat(context.discardedPostings.count()).isZero();
+    }
+
+    @Test
+    void erasureLeavesTheBytesOfPostingsThatNeverHadTheRemovedText() {
+        List<byte[]> segments = new ArrayList<>();
+        for (String firstText : List.of("secret words", "other")) {
+            startNode(60_000, 0);
+            version = 0;
+            ByteString key = createKey("w", 0);
+            putPage(key, firstText, "ann", List.of(firstText, "kept"));
+            simulation.waitForResult(database.eraseObsoleteData());
+            putPage(key, "title", "ann", List.of("kept"));
+            simulation.waitForResult(database.eraseObsoleteData());
+            SimulatedDisk disk = simulation.getDisk(ADDRESS);
+            disk.listPaths().stream()
+                    .filter(path -> path.matches(".*/(segments|journal)/.*"))
+                    .map(disk::readPath)
+                    .forEach(segments::add);
+            node.kill();
+            simulation.replaceDisk(ADDRESS, new SimulatedDisk());
+            pagesByKey.clear();
+        }
+
+        assertThat(segments).hasSize(2);
+        assertThat(segments.getFirst()).isEqualTo(segments.getLast());
+    }
+
+    private void startNode(long heapBytes, long cacheBytes) {
+        node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
+        ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+        context = new PostingsContext(
+                node.getDisk(),
+                node.getBackgroundExecutor(),
+                new SectionCache(() -> cacheBytes, metrics),
+                heapBytes,
+                metrics);
+        database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
+    }
+
+    /** The first 20 documents have equal hashes in pairs. */
+    private static ByteString createKey(String workspaceId, int documentIndex) {
+        ByteString workspaceKey = Keys.createWorkspaceKey(workspaceId);
+        byte[] key =
+                Keys.createDocumentKey(workspaceKey, "page" + documentIndex).toByteArray();
+        if (documentIndex < 20) {
+            ByteBuffer.wrap(key).putLong(workspaceKey.size(), HashCommon.mix(1L + documentIndex / 2));
+        }
+        return ByteString.copyFrom(key);
+    }
+
+    private void importLargeWorkspace() {
+        for (int index = 0; index < 9000; index++) {
+            putPage(createKey("large", index), chooseWord(), "u" + random.nextInt(3), createTexts(5));
+        }
+        simulation.waitForResult(database.eraseObsoleteData());
+    }
+
+    private void editPage(ByteString key) {
+        Page old = pagesByKey.get(key);
+        switch (old == null ? 0 : random.nextInt(6)) {
+            case 0 ->
+                putPage(
+                        key,
+                        random.nextInt(5) == 0 ? "" : chooseWord(),
+                        "u" + random.nextInt(3),
+                        createTexts(random.nextInt(40) == 0 ? 30 : random.nextInt(6)));
+            case 1 -> putPage(key, chooseWord(), old.reader, old.texts);
+            case 2 -> putPage(key, old.title, "u" + random.nextInt(3), old.texts);
+            case 3 -> {
+                WriteBatch batch = new WriteBatch();
+                PostingsChanges.deleteDocument(
+                        batch, key.toByteArray(), pagesByKey.remove(key).texts.size());
+                database.write(batch);
+            }
+            // A removed chunk returns sometimes.
+            default ->
+                putPage(
+                        key,
+                        old.title,
+                        old.reader,
+                        Stream.concat(
+                                        old.texts.stream().filter(_ -> random.nextInt(4) > 0),
+                                        Stream.of("w" + random.nextInt(3)))
+                                .distinct()
+                                .toList());
+        }
+    }
+
+    private void putPage(ByteString key, String title, String reader, List<String> texts) {
+        Page page = new Page(++version, title, reader, texts);
+        Page old = pagesByKey.put(key, page);
+        List<ByteString> indexedHashes = old == null || !old.title.equals(title)
+                ? List.of()
+                : old.toDocument(key).listChunks().stream()
+                        .map(KeywordDocument.Chunk::hash)
+                        .toList();
+        KeywordDocument document = page.toDocument(key);
+        WriteBatch batch = new WriteBatch();
+        batch.put(DOCUMENTS, key.toByteArray(), new byte[1]);
+        PostingsChanges.putDocument(
+                batch,
+                document,
+                document.listChunks(),
+                chunk -> indexedHashes.contains(chunk.hash()),
+                old == null ? 0 : 1);
+        database.write(batch);
+    }
+
+    private void deleteWorkspace(String workspaceId) {
+        ByteString workspaceKey = Keys.createWorkspaceKey(workspaceId);
+        pagesByKey.keySet().removeIf(key -> key.startsWith(workspaceKey));
+        WriteBatch batch = new WriteBatch();
+        PostingsChanges.deleteWorkspace(batch, workspaceKey);
+        database.write(batch);
+    }
+
+    private List<String> createTexts(int count) {
+        return Stream.generate(() -> Stream.generate(this::chooseWord)
+                        .limit(random.nextInt(1, 30))
+                        .collect(Collectors.joining(" ")))
+                .limit(count)
+                .distinct()
+                .toList();
+    }
+
+    private String chooseWord() {
+        return "w" + (int) Math.pow(5000, random.nextDouble());
+    }
+
+    private SearchKeywordsRequest createRequest(String workspaceId, String reader, int candidateCount) {
+        return SearchKeywordsRequest.newBuilder()
+                .setWorkspaceKey(Keys.createWorkspaceKey(workspaceId))
+                .addAllTerms(QueryTerms.analyzeQuery(ByteString.copyFromUtf8("w1 " + chooseWord() + " " + chooseWord()))
+                        .getTerms())
+                .setFilter(DocumentFilter.newBuilder().addPrincipals(reader))
+                .setCandidateCount(candidateCount)
+                .build();
+    }
+
+    private SearchKeywordsResponse search(SearchKeywordsRequest request) {
+        return database.searchWorkspace(request, new SearchDeadline() {
+                    @Override
+                    public boolean isNear() {
+                        return nearDeadline;
+                    }
+
+                    @Override
+                    public void requireNotExpired() {}
+                })
+                .build();
+    }
+
+    private void assertSearchEqualsScan(
+            String workspaceId, String reader, int candidateCount, boolean hasExactStatistics) {
+        SearchKeywordsRequest request = createRequest(workspaceId, reader, candidateCount);
+        List<ByteBuffer> terms = new ArrayList<>();
+        List<Candidate> chunks = new ArrayList<>();
+        pagesByKey.forEach((key, page) -> {
+            for (KeywordDocument.Chunk chunk : key.startsWith(request.getWorkspaceKey())
+                    ? page.toDocument(key).listChunks()
+                    : List.<KeywordDocument.Chunk>of()) {
+                terms.add(ByteBuffer.wrap(chunk.analyzeTerms()));
+                chunks.add(Candidate.newBuilder()
+                        .setDocumentKey(key)
+                        .setVersion(page.version)
+                        .setChunkHash(chunk.hash())
+                        .build());
+            }
+        });
+        TermSearch scan = new TermSearch(request, List.of(new ChunkSource.Buffered(terms)), new UnfilteredStorage());
+        SearchKeywordsResponse response = search(request);
+        if (hasExactStatistics) {
+            assertThat(response.getStatistics()).isEqualTo(scan.computeStatistics());
+        } else {
+            assertThat(response.getStatistics().getChunkCount())
+                    .isBetween((long) terms.size(), terms.size() * 13L / 10);
+            response = search(
+                    request.toBuilder().setStatistics(scan.computeStatistics()).build());
+        }
+
+        List<Candidate> expected = scan.findChunks(scan.computeStatistics(), terms.size()).stream()
+                .map(chunk -> chunks.get(chunk.ordinal()).toBuilder()
+                        .setScore(chunk.score())
+                        .build())
+                .filter(chunk -> pagesByKey.get(chunk.getDocumentKey()).reader.equals(reader))
+                .toList();
+        assertThat(response.getCandidatesList()).doesNotHaveDuplicates().allMatch(new HashSet<>(expected)::contains);
+        assertThat(response.getCandidatesList().stream()
+                        .map(Candidate::getScore)
+                        .toList())
+                .isEqualTo(expected.stream()
+                        .limit(candidateCount)
+                        .map(Candidate::getScore)
+                        .toList());
+        assertThat(response.getExhausted()).isEqualTo(expected.size() < candidateCount);
+    }
+
+    private void assertPostingsMatchPages() {
+        try (PostingsSnapshot snapshot = database.createSnapshot()) {
+            assertThat(pagesByKey.keySet())
+                    .allMatch(
+                            key -> snapshot.matchesDocument(pagesByKey.get(key).toDocument(key)));
+        }
+    }
+
+    private void scrubDatabase() {
+        for (ScrubPass pass = new ScrubPass(database, TABLES); !pass.isFinished(); ) {
+            assertThat(pass.runStep()).isEmpty();
+        }
+    }
+
+    private static void flipBit(DiskFile file, long offset) {
+        ByteBuffer content = ByteBuffer.allocate(1);
+        file.read(offset, content);
+        file.write(offset, content.put(0, (byte) (content.get(0) ^ 1)).clear());
+    }
+
+    private static final class UnfilteredStorage implements SearchStorage {
+        @Override
+        public List<ByteBuffer> readPages(List<PageRange> ranges) {
+            throw new AssertionError("buffered chunks have no pages");
+        }
+
+        @Override
+        public BitSet selectChunks(long[] chunks) {
+            BitSet selected = new BitSet();
+            selected.set(0, chunks.length);
+            return selected;
+        }
+
+        @Override
+        public BitSet selectAllChunks(int sourceIndex) {
+            throw new AssertionError("no chunk was rejected");
+        }
+    }
+}
