@@ -122,16 +122,14 @@ final class VectorStore implements Store, VectorSink {
         return pullServer;
     }
 
-    /**
-     * Returns true if no chunk of the workspace is pending through {@code version}, and otherwise expedites those that are.
-     * Thread-safe, and it never blocks.
-     */
-    boolean requestVectors(ByteString workspaceKey, long version) {
-        boolean complete = pendingSet.getWorkspaceAgeBound(workspaceKey).version() > version;
-        if (!complete) {
-            supplier.expediteChunks(workspaceKey, version);
-        }
-        return complete;
+    /** Thread-safe, and it never blocks. */
+    PendingAge getPendingAgeBound(ByteString workspaceKey) {
+        return pendingSet.getWorkspaceAgeBound(workspaceKey);
+    }
+
+    /** Ends the coalescing of the workspace's chunks through {@code version}. Thread-safe. */
+    void expediteChunks(ByteString workspaceKey, long version) {
+        supplier.expediteChunks(workspaceKey, version);
     }
 
     /** Thread-safe, and it never blocks. */

@@ -324,7 +324,13 @@ public final class VectorStoreFactory implements StoreFactory {
 
         @Override
         public boolean reflectsVersion(VectorStore store, long minVersion) {
-            return store.requestVectors(request.getWorkspaceKey(), minVersion);
+            boolean complete =
+                    store.getPendingAgeBound(request.getWorkspaceKey()).version() > minVersion;
+            // A request without candidates is a gateway's probe, which follows any search that reports lag.
+            if (!complete && request.getCandidateCount() > 0) {
+                store.expediteChunks(request.getWorkspaceKey(), minVersion);
+            }
+            return complete;
         }
 
         @Override

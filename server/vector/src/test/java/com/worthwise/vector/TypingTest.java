@@ -67,7 +67,7 @@ class TypingTest {
         assertThat(cluster.readFreshness(replicaId, "w").getVersion()).isEqualTo(1);
 
         VectorStore store = (VectorStore) cluster.getReplica(replicaId).store;
-        assertThat(store.requestVectors(Keys.createWorkspaceKey("w"), 2)).isFalse();
+        store.expediteChunks(Keys.createWorkspaceKey("w"), 2);
         cluster.runFor(300);
 
         assertThat(cluster.listHashes(replicaId, "w")).containsExactly(hashText("revision"));

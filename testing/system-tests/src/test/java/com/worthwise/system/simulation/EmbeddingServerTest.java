@@ -30,6 +30,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients see when the embedding server changes its model or truncates its inputs, or a prefix changes. */
@@ -143,6 +144,21 @@ class EmbeddingServerTest {
                         .asText())
                 .isEqualTo(text);
         assertThat(runVerification().result().countDifferences()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,6", "true,15"})
+    void receivesEverySaveOfATypingSessionOnlyIfSearchesWaitForIt(boolean withMinVersion, int expectedCount) {
+        for (int save = 0; save < 15; save++) {
+            long version = putPage("first", "draft " + save);
+            Map<String, ?> search =
+                    Map.of("query", "draft", "min_version", withMinVersion ? version : 0, "timeout_ms", 700);
+            assertThat(sendSearch("first", search).status()).isEqualTo(200);
+            cluster.waitFor(Duration.ofMillis(withMinVersion ? 500 : 950));
+        }
+        cluster.waitFor(Duration.ofSeconds(2));
+
+        assertThat(operator.getEmbeddedChunkCount()).isEqualTo(expectedCount);
     }
 
     private void assertMismatchIsReported(String expectedCause) {
