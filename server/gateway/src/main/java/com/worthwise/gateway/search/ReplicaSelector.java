@@ -1,5 +1,7 @@
 package com.worthwise.gateway.search;
 
+import java.util.function.Predicate;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * vector shards goes to the node with the fewest reads in flight instead: every replica holds its index, and each
  * search waits for its slowest shard. So does a {@link HotWorkspace}.
  *
+ * <p>A replica in this node's failure domain precedes that choice, because traffic between zones is billed, unless its
+ * node has many more of this gateway's reads in flight.
+ *
  * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
  * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node.
  *
@@ -48,11 +53,15 @@ final class ReplicaSelector {
     /** Replicas and shards are replaced over time. The state is a hint, so a full map is simply cleared. */
     private static final int MAX_ENTRY_COUNT = 65_536;
 
+    /** The reads in flight that a node in this failure domain may have beyond those of another replica's node. */
+    private static final int NEARBY_READ_MARGIN = 16;
+
     private static final int SCANS_PER_STANDBY_HINT = 16;
     private static final int READS_PER_HEDGE = 20;
     private static final int MAX_HEDGE_CREDIT = 512 * READS_PER_HEDGE;
 
     private final Clock clock;
+    private final Predicate<String> isNearby;
     private final Map<String, NodeState> nodesByAddress = new ConcurrentHashMap<>();
     private final Map<Long, ReplicaState> replicasById = new ConcurrentHashMap<>();
     private final Map<Long, ShardState> shardsById = new ConcurrentHashMap<>();
@@ -87,7 +96,9 @@ final class ReplicaSelector {
         volatile long nextLagProbeMillis = Long.MIN_VALUE;
     }
 
-    ReplicaSelector(Clock clock) {
+    /** {@code isNearby} accepts the addresses in this node's failure domain. */
+    ReplicaSelector(Clock clock, Predicate<String> isNearby) {
+        this.isNearby = isNearby;
         this.clock = clock;
     }
 
@@ -270,6 +281,22 @@ final class ReplicaSelector {
     }
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
+        int rotation = computeDefaultRotation(shard, workspaceKey);
+        for (int offset = 0; offset < shard.getReplicasCount(); offset++) {
+            Replica replica = getReplica(shard, rotation + offset);
+            if (isNearby.test(replica.getAddress())
+                    && countReads(replica) <= countReads(getReplica(shard, rotation)) + NEARBY_READ_MARGIN) {
+                return rotation + offset;
+            }
+        }
+        return rotation;
+    }
+
+    private int countReads(Replica replica) {
+        return getNode(replica.getAddress()).inFlightReadCount.get();
+    }
+
+    private int computeDefaultRotation(ShardDescriptor shard, ByteString workspaceKey) {
         if (StoreTrait.SCANS.appliesTo(shard.getStore())
                 && (getShard(shard).hotWorkspace.isHot(workspaceKey)
                         || !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
@@ -286,8 +313,7 @@ final class ReplicaSelector {
         int bestRotation = firstRotation;
         int minReadCount = Integer.MAX_VALUE;
         for (int offset = 0; offset < shard.getReplicasCount(); offset++) {
-            NodeState node = getNode(getReplica(shard, firstRotation + offset).getAddress());
-            int readCount = node.inFlightReadCount.get();
+            int readCount = countReads(getReplica(shard, firstRotation + offset));
             if (readCount < minReadCount) {
                 minReadCount = readCount;
                 bestRotation = firstRotation + offset;

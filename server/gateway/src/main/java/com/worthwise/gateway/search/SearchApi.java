@@ -54,7 +54,7 @@ public final class SearchApi {
     public SearchApi(
             NodeContext node, Embedder embedder, GatewayMetrics metrics, Duration queryLinger, Duration hedgeDelay) {
         NodeEnvironment environment = node.environment();
-        ReplicaSelector selector = new ReplicaSelector(environment.getClock());
+        ReplicaSelector selector = new ReplicaSelector(environment.getClock(), node.router()::isNearby);
         CheckTimer checkTimer = new CheckTimer(environment, hedgeDelay);
         context = new SearchContext(
                 environment,

@@ -1,5 +1,10 @@
 package com.worthwise.gateway.search;
 
+import java.util.Set;
+import java.util.HashSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -28,7 +33,8 @@ class ReplicaSelectorTest {
     private final Clock clock =
             new Simulation(1).startNode("gateway:1", Settings.DEFAULTS).getClock();
     private final ReadLatencies latencies = new ReadLatencies(clock, Duration.ofMillis(30), Duration.ofMillis(120));
-    private final ReplicaSelector selector = new ReplicaSelector(clock);
+    private final Set<String> nearbyAddresses = new HashSet<>();
+    private final ReplicaSelector selector = new ReplicaSelector(clock, nearbyAddresses::contains);
 
     @Test
     void keepsAWorkspaceInOneShardOnOneReplica() {
@@ -49,6 +55,27 @@ class ReplicaSelectorTest {
 
         failing.completeExceptionally(new IllegalStateException("timeout"));
         assertThat(listFirstChoices(UPPER_HALF)).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void prefersTheOwnFailureDomainUnlessItsNodeIsSilent(String address) {
+        nearbyAddresses.add(address);
+        assertThat(listFirstChoices(Keys.getPrefixRange(WORKSPACE_KEY))).containsExactly(address);
+        assertThat(listFirstChoices(UPPER_HALF)).containsExactly(address);
+
+        selector.recordSilence(address);
+        assertThat(listFirstChoices(UPPER_HALF)).doesNotContain(address);
+    }
+
+    @Test
+    void leavesTheOwnFailureDomainIfItsNodeHasManyMoreReadsInFlight() {
+        nearbyAddresses.add("a");
+        for (int count = 0; count <= 16; count++) {
+            assertThat(listFirstChoices(UPPER_HALF)).containsExactly("a");
+            selector.trackRead(REPLICA_A, new CompletableFuture<>());
+        }
+        assertThat(listFirstChoices(UPPER_HALF)).containsExactly("b");
     }
 
     private List<String> listFirstChoices(KeyRange range) {
