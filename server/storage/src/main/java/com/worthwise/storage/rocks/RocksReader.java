@@ -1,7 +1,5 @@
 package com.worthwise.storage.rocks;
 
-import java.util.Collections;
-
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
@@ -14,8 +12,6 @@ import org.rocksdb.RocksDB;
 
 /** Reads the latest state of a database, or one snapshot. */
 final class RocksReader implements Database.Snapshot, RocksHandle.Dependent {
-    private static final int MIN_BATCH_KEY_COUNT = 3;
-
     private final RocksHandle handle;
     private final ReadOptions options;
     private final org.rocksdb.@Nullable Snapshot snapshot;
@@ -35,16 +31,11 @@ final class RocksReader implements Database.Snapshot, RocksHandle.Dependent {
     @Override
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        // RocksDB.multiGetAsList reports a failed read as an absent key, which would hide corruption.
         handle.runGuarded(database -> {
             var family = handle.getFamily(table);
-            // A batch looks up each file's filter and index, and each block, once for all its keys.
-            List<byte @Nullable []> batchValues = keys.size() < MIN_BATCH_KEY_COUNT
-                    ? Collections.nCopies(keys.size(), null)
-                    : database.multiGetAsList(getOptions(), Collections.nCopies(keys.size(), family), keys);
-            for (int index = 0; index < keys.size(); index++) {
-                byte[] value = batchValues.get(index);
-                // multiGetAsList reports a failed read as an absent key, which would hide corruption.
-                values.add(value == null ? database.get(family, getOptions(), keys.get(index)) : value);
+            for (byte[] key : keys) {
+                values.add(database.get(family, getOptions(), key));
             }
             handle.recordReads(table, IoStatistics.Activity.ACCESS);
         });
