@@ -1,7 +1,5 @@
 package com.worthwise.gateway.search;
 
-import java.util.function.Predicate;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -18,18 +16,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the replicas of a shard for a read. Thread-safe.
  *
- * <p>A workspace keeps to one replica, so that each replica needs to cache its share of them only. One that spans
- * vector shards goes to the node with the fewest reads in flight instead: every replica holds its index, and each
- * search waits for its slowest shard. So does a {@link HotWorkspace}.
- *
- * <p>A replica in this node's failure domain precedes that choice, because traffic between zones is billed, unless its
- * node has many more of this gateway's reads in flight.
+ * <p>A read goes to a replica in this node's failure domain, because traffic between zones is billed. Without one, or if
+ * its node has many more reads in flight, a workspace keeps to one replica, which then has it in its cache. A workspace that
+ * spans vector shards is scanned on the node with the fewest reads in flight instead: every replica holds its index, and each
+ * search waits for its slowest shard. So is a {@link HotWorkspace}.
  *
  * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
  * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node.
@@ -281,7 +278,13 @@ final class ReplicaSelector {
     }
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
-        int rotation = computeDefaultRotation(shard, workspaceKey);
+        if (StoreTrait.SCANS.appliesTo(shard.getStore())
+                && (getShard(shard).hotWorkspace.isHot(workspaceKey)
+                        || !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
+            return findLeastBusyRotation(shard);
+        }
+        // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
+        int rotation = (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
         for (int offset = 0; offset < shard.getReplicasCount(); offset++) {
             Replica replica = getReplica(shard, rotation + offset);
             if (isNearby.test(replica.getAddress())
@@ -294,16 +297,6 @@ final class ReplicaSelector {
 
     private int countReads(Replica replica) {
         return getNode(replica.getAddress()).inFlightReadCount.get();
-    }
-
-    private int computeDefaultRotation(ShardDescriptor shard, ByteString workspaceKey) {
-        if (StoreTrait.SCANS.appliesTo(shard.getStore())
-                && (getShard(shard).hotWorkspace.isHot(workspaceKey)
-                        || !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
-            return findLeastBusyRotation(shard);
-        }
-        // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.
-        return (workspaceKey.byteAt(6) & 0xFF) << 8 | (workspaceKey.byteAt(7) & 0xFF);
     }
 
     /** Equally busy nodes alternate. */

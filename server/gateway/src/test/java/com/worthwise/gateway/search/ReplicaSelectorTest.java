@@ -1,10 +1,5 @@
 package com.worthwise.gateway.search;
 
-import java.util.Set;
-import java.util.HashSet;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,10 +12,14 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaSelectorTest {
     private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("team");
@@ -60,22 +59,27 @@ class ReplicaSelectorTest {
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
     void prefersTheOwnFailureDomainUnlessItsNodeIsSilent(String address) {
+        KeyRange range = Keys.getPrefixRange(WORKSPACE_KEY);
         nearbyAddresses.add(address);
-        assertThat(listFirstChoices(Keys.getPrefixRange(WORKSPACE_KEY))).containsExactly(address);
-        assertThat(listFirstChoices(UPPER_HALF)).containsExactly(address);
+        assertThat(listFirstChoices(range)).containsExactly(address);
 
         selector.recordSilence(address);
-        assertThat(listFirstChoices(UPPER_HALF)).doesNotContain(address);
+        assertThat(listFirstChoices(range)).doesNotContain(address);
     }
 
     @Test
     void leavesTheOwnFailureDomainIfItsNodeHasManyMoreReadsInFlight() {
-        nearbyAddresses.add("a");
+        KeyRange range = Keys.getPrefixRange(WORKSPACE_KEY);
+        String hashedAddress = listFirstChoices(range).getFirst();
+        Replica nearby = Replica.newBuilder()
+                .setAddress(hashedAddress.equals("a") ? "b" : "a")
+                .build();
+        nearbyAddresses.add(nearby.getAddress());
         for (int count = 0; count <= 16; count++) {
-            assertThat(listFirstChoices(UPPER_HALF)).containsExactly("a");
-            selector.trackRead(REPLICA_A, new CompletableFuture<>());
+            assertThat(listFirstChoices(range)).containsExactly(nearby.getAddress());
+            selector.trackRead(nearby, new CompletableFuture<>());
         }
-        assertThat(listFirstChoices(UPPER_HALF)).containsExactly("b");
+        assertThat(listFirstChoices(range)).containsExactly(hashedAddress);
     }
 
     private List<String> listFirstChoices(KeyRange range) {
