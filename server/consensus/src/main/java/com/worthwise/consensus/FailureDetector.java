@@ -56,7 +56,10 @@ final class FailureDetector {
             if (role == null || contacts.isLoopStalled()) {
                 continue;
             }
-            addKeepalives(keepalivesByAddress, replica, role);
+            // The followers then elect a successor, even if this leader's event loop or its appends are blocked.
+            if (!contacts.shouldResign()) {
+                addKeepalives(keepalivesByAddress, replica, role);
+            }
             if (!skipCheck && contacts.isTimeoutElapsed()) {
                 replica.runOnEngine(RaftEngine::checkTimeout);
             }
@@ -68,7 +71,7 @@ final class FailureDetector {
                 ConsensusMethods.KEEPALIVE,
                 keepalive
                         .setSenderAddress(host.environment.getAddress())
-                        .setDiskStatus(host.wal.getDiskStatus())
+                        .setDiskStatus(host.wal.getDiskStatus().toBuilder().setImpaired(host.isImpaired()))
                         .build()));
     }
 

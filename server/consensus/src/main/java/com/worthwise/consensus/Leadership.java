@@ -225,7 +225,8 @@ final class Leadership {
         if (engine.isLeader()) {
             context.getContent().getLatestMembership().getVotersList().stream()
                     .filter(voter -> !voter.equals(context.self()) && contacts.isFollowerResponsive(voter.getAddress()))
-                    .max(order)
+                    .max(Comparator.<Member, Boolean>comparing(voter -> !contacts.isImpaired(voter.getAddress()))
+                            .thenComparing(order))
                     .ifPresent(target -> startTransfer(engine, target, outcome));
         }
         advanceTransfer(engine);
@@ -325,9 +326,11 @@ final class Leadership {
                         : "it is not a caught-up learner";
             case REMOVE_MEMBER -> findRemovalProblem(engine, current, member);
             case TRANSFER_LEADERSHIP ->
-                current.getVotersList().contains(member) && engine.replication.isCaughtUp(member)
+                current.getVotersList().contains(member)
+                                && engine.replication.isCaughtUp(member)
+                                && !contacts.isImpaired(member.getAddress())
                         ? ""
-                        : "it is not a caught-up voter";
+                        : "it is not a caught-up voter, or its node is impaired";
             case UNRECOGNIZED -> "the action is unknown";
         };
     }

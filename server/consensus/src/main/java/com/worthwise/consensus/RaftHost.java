@@ -50,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -134,6 +135,11 @@ public final class RaftHost {
     public <S extends StateMachine> LocalReplicas<S> openPartitionReplicas(StateMachineFactory<S> factory) {
         host.epochs.registerAbove(0);
         return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
+    }
+
+    /** While {@code source} returns true, this node resigns from each group that has a majority without it, and campaigns late. */
+    public void setImpairmentSource(BooleanSupplier source) {
+        host.impairmentSource = source;
     }
 
     public Duration getWalSyncDuration() {

@@ -456,7 +456,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         context.host().epochs.registerAbove(context.getOwnFencedEpoch());
         current.runMaintenance();
         leadership.runMaintenance(current);
-        if (leadership.isActive() && nowMillis >= nextHandoverMillis && shouldHandOverForDisk()) {
+        if (contacts.shouldResign()) {
+            leadership.handOverForDisk(current);
+        } else if (leadership.isActive() && nowMillis >= nextHandoverMillis && shouldHandOverForDisk()) {
             // Another voter may have a disk that works.
             nextHandoverMillis = nowMillis + OVERLOAD_HANDOVER_INTERVAL_MILLIS;
             leadership.handOverForDisk(current);

@@ -63,6 +63,7 @@ final class ControllerLeader {
     private final ApiKeyRegistry apiKeys;
     private final TimelineMonitor timelines;
     private final OverlapResolver overlaps;
+    private final FaultyNodeDetector faultyNodes;
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
@@ -81,6 +82,7 @@ final class ControllerLeader {
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
         apiKeys = new ApiKeyRegistry(context);
         overlaps = new OverlapResolver(context, partitions);
+        faultyNodes = new FaultyNodeDetector(context, registry);
         timelines = new TimelineMonitor(context, registry, timeline);
         budget = new OptimizationBudget(context.limits.loadWindowMillis());
         spreadDelayMillis = context.settings.get(ControlSettings.SPREAD_DELAY).toMillis();
@@ -90,6 +92,7 @@ final class ControllerLeader {
         context.metrics.leader.set(1);
         runRound();
         announceToDownNodes();
+        faultyNodes.start();
     }
 
     void stop() {
@@ -123,6 +126,8 @@ final class ControllerLeader {
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses())
+                .putAllSilentNodeEpochs(silentNodeEpochs)
+                .setFault(registry.getFault(node.getAddress()))
                 .setTimelineStatus(timelines.getStatus());
         heartbeat.getPartitionReplicasList().stream()
                 .filter(partitions::isReplaced)
@@ -133,7 +138,6 @@ final class ControllerLeader {
                             .setIndex(controllers.index())
                             .addAllMembers(controllers.listMembers()))
                     .setNodeEpoch(context.state.getEpochs().getEpoch(node.getAddress()))
-                    .putAllSilentNodeEpochs(silentNodeEpochs)
                     .addAllDeclaredLostAddresses(declaredLostAddresses);
         }
         for (NodeRecord record : context.state.getNodes()) {
@@ -292,6 +296,7 @@ final class ControllerLeader {
                 .forEach(this::announceController);
         partitions.synchronizePartitions();
         bootstrap.advancePlacement();
+        faultyNodes.markFaultyNodes();
         silentNodeEpochs = registry.getSilentNodeEpochs();
         declaredLostAddresses = context.state.getNodes().stream()
                 .map(record -> record.getNode().getAddress())

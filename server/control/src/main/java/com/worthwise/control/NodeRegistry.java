@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeHealth;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collection;
@@ -102,14 +103,24 @@ final class NodeRegistry {
         }
         if (!isNewProcess && node.reported) {
             node.delays.addSample(nowMillis
-                    - node.heartbeatMillis
+                    - node.contactMillis
                     - ControllerLink.HEARTBEAT_INTERVAL.toMillis()
                     + heartbeat.getDelayMillis());
         }
         replaceDescriptor(node, descriptor);
         node.reported = true;
-        node.heartbeatMillis = nowMillis;
-        node.repairDeferredUntilMillis = 0;
+        node.contactMillis = nowMillis;
+        if (isNewProcess) {
+            node.failedProbeCountInContact = 0;
+        }
+        if (node.fault.isEmpty()) {
+            node.heartbeatMillis = nowMillis;
+            node.repairDeferredUntilMillis = 0;
+        }
+        node.diskBlockedMillis = heartbeat.getDiskBlockedMillis();
+        if (node.diskBlockedMillis >= NodeHealth.BLOCKED_DISK_MILLIS || !node.fault.isEmpty()) {
+            node.slowUntilMillis = Math.max(node.slowUntilMillis, nowMillis + balanceDelayMillis);
+        }
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
@@ -131,6 +142,12 @@ final class NodeRegistry {
     boolean isDeclaredLost(String address) {
         NodeRecord record = context.state.findNode(address);
         return record != null && record.getLost() && !nodesByAddress.containsKey(address);
+    }
+
+    /** Returns why the node at {@code address} counts as silent although its heartbeats arrive, or an empty string. */
+    String getFault(String address) {
+        TrackedNode node = nodesByAddress.get(address);
+        return node == null ? "" : node.fault;
     }
 
     /** Returns true if the node at {@code address} is registered and has missed several heartbeats. */

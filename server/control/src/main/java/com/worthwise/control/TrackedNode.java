@@ -19,7 +19,19 @@ final class TrackedNode {
 
     boolean saving;
     boolean returnedFromLoss;
+    /** Of the last heartbeat. */
+    long contactMillis;
+    /** Of the last heartbeat without a {@link #fault}. */
     long heartbeatMillis;
+
+    /** Why the node counts as silent, or an empty string. It is set by {@link FaultyNodeDetector}. */
+    String fault = "";
+
+    int failedProbeCount;
+    /** Those of them during which a heartbeat arrived. */
+    int failedProbeCountInContact;
+
+    long diskBlockedMillis;
     long returnMillis;
     long stableAtMillis;
     long slowUntilMillis;

@@ -53,7 +53,7 @@ public final class LogSettings {
     public static final Setting<Long> MIN_FREE_DISK_BYTES = Setting.ofSize(
             "log.min_free_disk_bytes",
             "1GiB",
-            "Puts get 429 while a voter of their partition has less free disk space. Deletes and patches continue.");
+            "Puts get 429 while no majority of their partition has this much free disk space. Deletes and patches continue.");
 
     public static final List<Setting<?>> ALL = List.of(
             MAX_CHUNKS_PER_WORKSPACE,

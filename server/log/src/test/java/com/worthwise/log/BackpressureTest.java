@@ -191,16 +191,25 @@ final class BackpressureTest {
         SimulatedDisk disk = cluster.simulation.getDisk(followers.getFirst());
         disk.setTotalBytes(disk.getUsedBytes() + (900 << 20));
         cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(write(createNewPage(0), delete)).containsExactly(APPLIED, APPLIED);
+
+        SimulatedDisk lastDisk = cluster.simulation.getDisk(followers.getLast());
+        long totalBytes = cluster.getNode(followers.getLast()).getDisk().getTotalBytes();
+        lastDisk.setTotalBytes(lastDisk.getUsedBytes() + (900 << 20));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(write(createNewPage(0), delete)).containsExactly(DISK_FULL, APPLIED);
 
         cluster.crashNode(followers.getFirst());
+        cluster.simulation.runFor(Duration.ofSeconds(6));
+        assertThat(write(createNewPage(0), delete)).containsExactly(DISK_FULL, APPLIED);
+
+        lastDisk.setTotalBytes(totalBytes);
         cluster.simulation.runFor(Duration.ofSeconds(6));
         assertThat(write(createNewPage(0))).containsExactly(APPLIED);
 
         try (DiskFile ballast = cluster.getNode(followers.getLast()).getDisk().openFile("ballast")) {
             ballast.write(0, ByteBuffer.allocate(8 << 20));
         }
-        SimulatedDisk lastDisk = cluster.simulation.getDisk(followers.getLast());
         lastDisk.setTotalBytes(lastDisk.getUsedBytes() + (100 << 10));
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(write(delete, Operations.createWorkspaceDeletion(1))).containsExactly(DISK_FULL, APPLIED);
@@ -265,6 +274,9 @@ final class BackpressureTest {
     @Test
     void nearlyFullDiskRefusesPutsButNotDeletes() {
         startCluster(LogSettings.MIN_FREE_DISK_BYTES, "1GiB");
+        SimulatedDisk followerDisk =
+                cluster.simulation.getDisk(cluster.listFollowers(PARTITION_ID).getFirst());
+        followerDisk.setTotalBytes(followerDisk.getUsedBytes() + (900 << 20));
         SimulatedDisk disk = cluster.simulation.getDisk(cluster.waitForLeader(PARTITION_ID));
         long totalBytes = disk.getTotalBytes();
         disk.setTotalBytes(disk.getUsedBytes() + (900 << 20));

@@ -66,6 +66,9 @@ public final class Node {
                         .build(),
                 seedAddresses);
 
+        environment
+                .getTransport()
+                .startRelaying(environment, context.controllerLink().getController()::getMemberAddresses);
         directory = new DirectoryCache(context);
         stallMonitor = new LogStallMonitor(context);
         embedders = new NodeEmbedders(context);
@@ -75,6 +78,7 @@ public final class Node {
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
+            raftHost.setImpairmentSource(context.health()::isImpaired);
             controller = new ControllerService(context, raftHost, seedHistory);
             services.add(controller);
             LogService log = new LogService(context, raftHost);
@@ -103,6 +107,8 @@ public final class Node {
                 : null;
         if (gateway != null) {
             services.add(gateway);
+        }
+        if (gateway != null || roles.contains(Role.LOG)) {
             context.controllerLink().addParticipant(context.router().getReachability());
         }
         List<ErasureTarget> unusedLogFiles =
@@ -130,6 +136,7 @@ public final class Node {
 
     /** Opens the local replicas, which blocks on the disk, and starts the heartbeats. */
     public void start() {
+        context.health().start();
         directory.start();
         embedders.loadModelRecord();
         services.forEach(RoleService::start);
@@ -162,6 +169,7 @@ public final class Node {
                 && describeTimelineConflict().isEmpty()
                 && (gateway == null || gateway.isReady())
                 && getStallReason().isEmpty()
+                && getFault().isEmpty()
                 && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
     }
@@ -176,9 +184,14 @@ public final class Node {
         return stallMonitor.getStallReason();
     }
 
+    /** Returns why the controller treats this node as down, or an empty string. */
+    public String getFault() {
+        return context.health().getFault();
+    }
+
     /** Returns true if every local replica serves, so that another node may be restarted. */
     public boolean areReplicasReady() {
-        return started && !stopping && services.stream().allMatch(RoleService::isReady);
+        return started && !stopping && getFault().isEmpty() && services.stream().allMatch(RoleService::isReady);
     }
 
     /** Returns the handler of the HTTP API, or null without the gateway role. */

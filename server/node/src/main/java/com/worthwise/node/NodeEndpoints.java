@@ -85,9 +85,9 @@ final class NodeEndpoints implements HttpHandler {
                 && !node.getStallReason().isEmpty()) {
             return STALLED;
         }
-        String conflict = node.describeTimelineConflict();
-        if (!conflict.isEmpty()) {
-            return HttpResponse.ofText(503, "not ready: " + conflict + "\n");
+        String reason = node.describeTimelineConflict().isEmpty() ? node.getFault() : node.describeTimelineConflict();
+        if (!reason.isEmpty()) {
+            return HttpResponse.ofText(503, "not ready: " + reason + "\n");
         }
         return ready ? OK : NOT_READY;
     }

@@ -1,9 +1,8 @@
 package com.worthwise.routing;
 
-import com.google.protobuf.Empty;
-import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.relay.LinkMethods;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -17,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Tells a gateway that is cut off from one whose controller is down. From a failed heartbeat until the next response, it
+ * Tells a node that is cut off from one whose controller is down. From a failed heartbeat until the next response, it
  * pings the members of every partition. Thread-safe.
  */
 public final class LogReachability implements ControllerLink.Participant {
@@ -87,7 +86,7 @@ public final class LogReachability implements ControllerLink.Participant {
         environment.getTimer().schedule(computeSilenceTimeout(address), () -> answeredInTime.complete(false));
         environment
                 .getTransport()
-                .call(address, LogMethods.PING, Empty.getDefaultInstance(), LATE_ANSWER_TIMEOUT)
+                .call(address, LinkMethods.ECHO, LinkMethods.LARGE_PROBE, LATE_ANSWER_TIMEOUT)
                 // A node that is starting answers UNAVAILABLE.
                 .handle((_, failure) ->
                         failure == null || RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE)

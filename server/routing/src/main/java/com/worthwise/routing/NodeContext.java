@@ -12,7 +12,8 @@ public record NodeContext(
         PartitionRouter router,
         FileTransfers fileTransfers,
         PeerDiscovery peerDiscovery,
-        NodeTimeline timeline) {
+        NodeTimeline timeline,
+        NodeHealth health) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
@@ -24,6 +25,9 @@ public record NodeContext(
         timeline.registerHandlers();
         PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router, timeline);
         peerDiscovery.registerHandlers();
-        return new NodeContext(environment, link, router, new FileTransfers(environment), peerDiscovery, timeline);
+        NodeHealth health = new NodeHealth(environment, router.getReachability());
+        link.addParticipant(health);
+        return new NodeContext(
+                environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health);
     }
 }

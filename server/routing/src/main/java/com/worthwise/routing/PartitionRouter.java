@@ -61,7 +61,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
                         .toList());
     }
 
-    /** Returns a participant that a gateway adds to its heartbeats. */
+    /** Returns a participant that a gateway or log node adds to its heartbeats. */
     public LogReachability getReachability() {
         return reachability;
     }
@@ -262,6 +262,9 @@ public final class PartitionRouter implements ControllerLink.Participant {
         sameDomainAddresses = Set.copyOf(response.getSameDomainAddressesList());
         response.getAssignmentsList().stream().map(Assignment::getLocation).forEach(this::learnLocation);
         response.getDirectory().getPartitionsList().forEach(this::learnLocation);
+        if (response.getSilentNodeEpochsCount() > 0) {
+            routesById.values().forEach(route -> route.getClient().avoidLeaders(response::containsSilentNodeEpochs));
+        }
     }
 
     private <R> CompletableFuture<R> callWithRoute(

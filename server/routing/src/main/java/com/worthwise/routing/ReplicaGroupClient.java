@@ -66,6 +66,16 @@ public final class ReplicaGroupClient {
     }
 
     /**
+     * Starts later calls at another member if {@code isSuspect} accepts the known leader. A write to a silent node would have an unknown
+     * outcome, whereas a redirect to it costs one round trip.
+     */
+    void avoidLeaders(Predicate<String> isSuspect) {
+        if (isSuspect.test(leaderAddress.isEmpty() ? memberAddresses.getFirst() : leaderAddress)) {
+            memberAddresses.stream().filter(isSuspect.negate()).findFirst().ifPresent(this::updateLeader);
+        }
+    }
+
+    /**
      * Calls the leader with a request that must not be applied twice. It is sent again only after a definite refusal, so
      * the status of a failure tells whether it can have taken effect.
      */

@@ -4,7 +4,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.runtime.memory.MemoryPlan;
-import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.runtime.relay.RelayingTransport;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.URI;
@@ -64,7 +64,7 @@ public interface NodeEnvironment {
     /** Returns the shared loop for timeouts and retry delays. Its tasks must not block. */
     EventLoop getTimer();
 
-    Transport getTransport();
+    RelayingTransport getTransport();
 
     /** Returns a client for the scheme, host and port of {@code origin}. */
     HttpClient createHttpClient(URI origin);

@@ -9,8 +9,8 @@ import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.network.TlsContexts;
+import com.worthwise.runtime.relay.RelayingTransport;
 import com.worthwise.runtime.rpc.NettyTransport;
-import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.Gauge;
@@ -54,6 +54,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final NetworkThreads networkThreads;
     private final @Nullable SslContext serverTls;
     private final NettyTransport transport;
+    private final RelayingTransport relayingTransport;
     private final Disk disk;
     private final EventLoop timer = new ThreadEventLoop("timer", failure -> halt("a timer task failed", failure));
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
@@ -85,6 +86,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
         transport =
                 new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
         transport.registerMeters(meterRegistry);
+        relayingTransport = new RelayingTransport(address, transport);
         this.disk = disk;
     }
 
@@ -177,8 +179,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
     }
 
     @Override
-    public Transport getTransport() {
-        return transport;
+    public RelayingTransport getTransport() {
+        return relayingTransport;
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
+import com.worthwise.runtime.disk.PendingOperations;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.format.StoredFormat;
@@ -75,6 +76,11 @@ public class StorageEngine implements Disk {
             throw e;
         }
         return file;
+    }
+
+    @Override
+    public PendingOperations getPendingOperations() {
+        return volume.getPendingOperations();
     }
 
     @Override

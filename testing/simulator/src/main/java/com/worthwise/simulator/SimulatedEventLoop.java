@@ -2,6 +2,8 @@ package com.worthwise.simulator;
 
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,10 @@ final class SimulatedEventLoop implements EventLoop {
 
     private final Simulation simulation;
     private final SimulatedNode node;
+    private final List<Runnable> blockedTasks = new ArrayList<>();
     private long lastTaskNanos;
     private boolean closed;
+    private boolean blocked;
     private boolean runningTask;
 
     SimulatedEventLoop(Simulation simulation, SimulatedNode node) {
@@ -50,8 +54,19 @@ final class SimulatedEventLoop implements EventLoop {
         closed = true;
     }
 
+    /** A blocked loop keeps its tasks, and runs them in order when it is unblocked. */
+    void setBlocked(boolean newBlocked) {
+        blocked = newBlocked;
+        if (!blocked) {
+            blockedTasks.forEach(this::execute);
+            blockedTasks.clear();
+        }
+    }
+
     private void runTask(Runnable task) {
-        if (!closed) {
+        if (blocked) {
+            blockedTasks.add(task);
+        } else if (!closed) {
             runningTask = true;
             try {
                 task.run();

@@ -6,7 +6,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
-import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.runtime.relay.RelayingTransport;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -34,15 +34,20 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     private final SimulatedVolume volume;
     private final Disk disk;
     private final SimulatedTransport transport;
+    private final RelayingTransport relayingTransport;
     private final EventLoop timer;
     private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final List<Runnable> blockedTasks = new ArrayList<>();
     private final List<RuntimeException> defects = new ArrayList<>();
     private final Map<Double, Duration> poolDelaysByCoreShare = new HashMap<>();
     private final long monotonicOffsetNanos;
     private long wallClockOffsetMillis;
     private boolean running = true;
     private boolean paused;
+    private boolean syncsBlocked;
+    private boolean nextReadBlocked;
+    private @Nullable SimulatedEventLoop walLoop;
     private boolean defectsTolerated;
 
     SimulatedNode(Simulation simulation, String address, Settings settings, SimulatedDisk contents) {
@@ -53,6 +58,7 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
         volume = new SimulatedVolume(this, contents, simulation.getRandom());
         disk = SimulatedStorage.startEngine(this, volume);
         transport = new SimulatedTransport(simulation, this);
+        relayingTransport = new RelayingTransport(address, transport);
         timer = new SimulatedEventLoop(simulation, this);
     }
 
@@ -142,12 +148,47 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
 
     @Override
     public EventLoop createEventLoop(String name) {
-        return new SimulatedEventLoop(simulation, this);
+        SimulatedEventLoop loop = new SimulatedEventLoop(simulation, this);
+        if (name.equals("raft-wal")) {
+            walLoop = loop;
+        }
+        return loop;
+    }
+
+    /** Blocks the write-ahead log and all flushes until {@link #unblockDisk}, as an fsync that does not return would. */
+    public void blockSyncs() {
+        syncsBlocked = true;
+        if (walLoop != null) {
+            walLoop.setBlocked(true);
+        }
+    }
+
+    /** Blocks the next task of a worker until {@link #unblockDisk}, as a read that does not return would. */
+    public void blockNextRead() {
+        nextReadBlocked = true;
+    }
+
+    public void unblockDisk() {
+        syncsBlocked = false;
+        nextReadBlocked = false;
+        if (walLoop != null) {
+            walLoop.setBlocked(false);
+        }
+        blockedTasks.forEach(task -> scheduleTask(0, task));
+        blockedTasks.clear();
     }
 
     @Override
     public Executor getWorkerExecutor() {
-        return task -> scheduleTask(simulation.getRandom().nextLong(MAX_WORKER_DELAY_NANOS), task);
+        return task -> {
+            if (nextReadBlocked) {
+                nextReadBlocked = false;
+                blockedTasks.add(disk.getPendingOperations().beginOperation()::endOperation);
+                blockedTasks.add(task);
+            } else {
+                scheduleTask(simulation.getRandom().nextLong(MAX_WORKER_DELAY_NANOS), task);
+            }
+        };
     }
 
     @Override
@@ -167,7 +208,13 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
 
     @Override
     public Executor getBackgroundExecutor() {
-        return task -> scheduleTask(simulation.getRandom().nextLong(MAX_BACKGROUND_DELAY_NANOS), task);
+        return task -> {
+            if (syncsBlocked) {
+                blockedTasks.add(task);
+            } else {
+                scheduleTask(simulation.getRandom().nextLong(MAX_BACKGROUND_DELAY_NANOS), task);
+            }
+        };
     }
 
     @Override
@@ -176,8 +223,8 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     }
 
     @Override
-    public Transport getTransport() {
-        return transport;
+    public RelayingTransport getTransport() {
+        return relayingTransport;
     }
 
     @Override

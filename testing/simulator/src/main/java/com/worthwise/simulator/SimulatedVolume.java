@@ -5,6 +5,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
+import com.worthwise.runtime.disk.PendingOperations;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.RowStore;
 import com.worthwise.storage.file.Volume;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The access of one process to a {@link SimulatedDisk}. It cannot change the disk after the process has ended. */
 final class SimulatedVolume implements Volume, RowStore {
     private final SimulatedNode node;
+    private final PendingOperations pendingOperations = new PendingOperations();
     private final SimulatedDisk contents;
     private final DirectoryTree tree;
     private final RandomGenerator random;
@@ -81,6 +83,11 @@ final class SimulatedVolume implements Volume, RowStore {
             throw new DiskException(DiskException.Kind.CORRUPT, "no database at " + path, null);
         }
         return new SimulatedDatabase(this, rows.createCopy(), () -> {}, random);
+    }
+
+    @Override
+    public PendingOperations getPendingOperations() {
+        return pendingOperations;
     }
 
     @Override

@@ -32,6 +32,9 @@ public final class Elections {
     /** Voters that lose their leader at the same moment campaign this far apart, so that they do not split the vote. */
     private static final long STAGGER_MILLIS = 30;
 
+    /** An impaired node leads only if no other is elected in this time. */
+    private static final long IMPAIRED_DELAY_MILLIS = 1000;
+
     private static final RetryPolicy RETRY_POLICY = RetryPolicy.ofMillis(100, 3200);
 
     private final ReplicaContext context;
@@ -168,7 +171,13 @@ public final class Elections {
 
     private void scheduleCampaign(long delayMillis) {
         cancelTimer();
-        timer = context.loop().schedule(Duration.ofMillis(delayMillis), () -> taskRunner.accept(this::startCampaign));
+        long impairedMillis = context.host().isImpaired()
+                        && context.getContent().getLatestMembership().getVotersCount() > 1
+                ? IMPAIRED_DELAY_MILLIS
+                : 0;
+        timer = context.loop()
+                .schedule(
+                        Duration.ofMillis(delayMillis + impairedMillis), () -> taskRunner.accept(this::startCampaign));
     }
 
     private void startCampaign() {

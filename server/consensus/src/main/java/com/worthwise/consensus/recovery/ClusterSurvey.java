@@ -1,17 +1,13 @@
 package com.worthwise.consensus.recovery;
 
-import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReplicaSummary;
-import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.rpc.Transport;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -24,17 +20,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Asks nodes for their replicas once, and then the members that those replicas name. */
 final class ClusterSurvey {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
-
-    private final Transport transport;
+    private final ReplicaLister lister;
     private final Set<String> visitedAddresses;
     private final Map<Long, MembershipRecord> recordedMemberships;
     private final Map<String, ReplicaSummaries> summariesByAddress = new ConcurrentSkipListMap<>();
 
     private ClusterSurvey(
-            Transport transport, Set<String> excludedAddresses, Map<Long, MembershipRecord> recordedMemberships) {
+            ReplicaLister lister, Set<String> excludedAddresses, Map<Long, MembershipRecord> recordedMemberships) {
         this.recordedMemberships = recordedMemberships;
-        this.transport = transport;
+        this.lister = lister;
         this.visitedAddresses = new TreeSet<>(excludedAddresses);
     }
 
@@ -45,11 +39,11 @@ final class ClusterSurvey {
      * @param recordedMemberships by group ID; these groups are returned even without a reachable replica
      */
     static CompletableFuture<List<GroupSummary>> surveyGroups(
-            Transport transport,
+            ReplicaLister lister,
             Collection<String> addresses,
             Set<String> excludedAddresses,
             Map<Long, MembershipRecord> recordedMemberships) {
-        return new ClusterSurvey(transport, excludedAddresses, recordedMemberships).askNodes(addresses);
+        return new ClusterSurvey(lister, excludedAddresses, recordedMemberships).askNodes(addresses);
     }
 
     private CompletableFuture<List<GroupSummary>> askNodes(Collection<String> addresses) {
@@ -69,16 +63,14 @@ final class ClusterSurvey {
     }
 
     private CompletableFuture<Boolean> askNode(String address) {
-        return transport
-                .call(address, ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance(), CALL_TIMEOUT)
-                .handle((summaries, failure) -> {
-                    if (failure == null) {
-                        summariesByAddress.put(address, summaries);
-                    } else if (RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE) {
-                        throw new RpcException(RpcStatus.UNAVAILABLE, "node " + address + " is starting or stopping");
-                    }
-                    return failure == null;
-                });
+        return lister.listReplicas(address).handle((summaries, failure) -> {
+            if (failure == null) {
+                summariesByAddress.put(address, summaries);
+            } else if (RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "node " + address + " is starting or stopping");
+            }
+            return failure == null;
+        });
     }
 
     private List<GroupSummary> listGroups() {

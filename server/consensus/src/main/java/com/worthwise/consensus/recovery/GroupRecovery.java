@@ -41,7 +41,7 @@ public final class GroupRecovery {
                     Set<String> addresses = new TreeSet<>(directory.logAddresses());
                     addresses.add(host.environment.getAddress());
                     return ClusterSurvey.surveyGroups(
-                                    host.environment.getTransport(), addresses, Set.of(), directory.indexMemberships())
+                                    new ReplicaLister(host), addresses, Set.of(), directory.indexMemberships())
                             .thenCompose(groups -> groups.stream()
                                     .filter(group -> group.groupId() == groupId)
                                     .findFirst()

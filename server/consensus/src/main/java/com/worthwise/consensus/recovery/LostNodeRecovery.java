@@ -42,6 +42,7 @@ public final class LostNodeRecovery {
     private static final int SETTLING_ROUND_COUNT = 4;
 
     private final HostContext host;
+    private final ReplicaLister lister;
     private final String lostAddress;
     private final Set<String> logAddresses = new ConcurrentSkipListSet<>();
     private final boolean dataLossAccepted;
@@ -57,6 +58,7 @@ public final class LostNodeRecovery {
     public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, LossReport report) {
         this.report = report;
         this.host = host;
+        this.lister = new ReplicaLister(host);
         this.lostAddress = lostAddress;
         this.dataLossAccepted = dataLossAccepted;
         this.deadlineMillis = host.getNowMillis() + TIMEOUT_MILLIS;
@@ -81,8 +83,7 @@ public final class LostNodeRecovery {
     }
 
     private CompletableFuture<RecoverLostNodeResponse> runRound() {
-        return ClusterSurvey.surveyGroups(
-                        host.environment.getTransport(), logAddresses, Set.of(lostAddress), recordedMemberships)
+        return ClusterSurvey.surveyGroups(lister, logAddresses, Set.of(lostAddress), recordedMemberships)
                 .handle((groups, failure) -> {
                     if (failure == null) {
                         return advanceGroups(groups);
@@ -106,7 +107,14 @@ public final class LostNodeRecovery {
                 .findFirst()
                 .map(List::of)
                 .orElse(groups);
-        settledRoundCount = nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
+        // A parent that has just been forced reports only as leader that it has the keys of a lost child.
+        boolean awaitsElection = nextGroups.stream().anyMatch(GroupSummary::isLostPartition)
+                && allGroups.stream()
+                        .anyMatch(group -> group.listMembers().size() == 1
+                                && group.hasIntactMajority()
+                                && group.findLeader().isEmpty());
+        settledRoundCount =
+                awaitsElection || nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
         boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
         if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
             return CompletableFuture.completedFuture(createResponse(groups));

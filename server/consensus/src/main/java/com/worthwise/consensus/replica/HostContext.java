@@ -7,6 +7,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** What the replicas of a node share. Thread-safe. */
@@ -34,6 +35,7 @@ public final class HostContext {
     public final Throttle copyThrottle;
     public final Throttle recoveryThrottle;
     public final Throttle scrubThrottle;
+    public volatile BooleanSupplier impairmentSource = () -> false;
     public volatile SoleVoterGuard soleVoterGuard = () -> "";
 
     public HostContext(
@@ -66,6 +68,11 @@ public final class HostContext {
         this.copyThrottle = ClusterSettings.createCopyThrottle(environment);
         this.recoveryThrottle = ClusterSettings.createRecoveryThrottle(environment);
         this.scrubThrottle = new Throttle(environment.getClock(), ScrubPass.BYTES_PER_SECOND);
+    }
+
+    /** Returns true if this node's disk or links keep it from serving as a leader. */
+    public boolean isImpaired() {
+        return impairmentSource.getAsBoolean();
     }
 
     public long getNowMillis() {

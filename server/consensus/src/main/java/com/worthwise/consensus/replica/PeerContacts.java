@@ -99,6 +99,25 @@ public final class PeerContacts {
                 .getNearlyFull();
     }
 
+    public boolean isImpaired(String address) {
+        return diskStatusesByAddress
+                .getOrDefault(address, DiskStatus.getDefaultInstance())
+                .getImpaired();
+    }
+
+    /** Returns true if this replica leads on an impaired node, and the other voters have a majority that is not impaired. */
+    public boolean shouldResign() {
+        Role current = role;
+        return current != null
+                && current.leader()
+                && context.host().isImpaired()
+                && Memberships.isMajority(
+                        current.membership(),
+                        address -> !address.equals(context.self().getAddress())
+                                && !isImpaired(address)
+                                && isFollowerHeardWithin(address, QUORUM_TIMEOUT_FACTOR * timeoutMillis));
+    }
+
     public void recordDiskStatus(String address, DiskStatus diskStatus) {
         diskStatusesByAddress.put(address, diskStatus);
     }

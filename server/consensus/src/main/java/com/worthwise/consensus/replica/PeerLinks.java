@@ -42,7 +42,7 @@ public final class PeerLinks {
         this.generation = drawToken();
     }
 
-    /** Sends an append request at once, in parallel with the leader's fsync, and any other message after the fsync. */
+    /** Sends a leader's messages at once, in parallel with its fsync, and any other message after the fsync. */
     public void sendEnvelope(Member peer, RaftEnvelope.Builder builder) {
         Link link = getLink(peer);
         if (builder.hasPreVoteRequest() || builder.hasVoteRequest() || builder.hasTriggerElection()) {
@@ -57,7 +57,7 @@ public final class PeerLinks {
                 .setNodeEpoch(context.host().epochs.getEpoch())
                 .build();
         Runnable send = () -> context.host().outbox.sendEnvelope(peer.getAddress(), envelope);
-        if (envelope.hasAppendRequest()) {
+        if (envelope.hasAppendRequest() || envelope.hasTriggerElection()) {
             send.run();
         } else {
             context.log().runWhenDurable(send);

@@ -7,6 +7,7 @@ import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.PendingOperations;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,7 +157,12 @@ public final class WriteAheadLog {
             syncScheduled = true;
         }
         if (schedule) {
-            loop.execute(this::syncAndNotify);
+            PendingOperations.Generation pending =
+                    environment.getDisk().getPendingOperations().beginOperation();
+            loop.execute(() -> {
+                syncAndNotify();
+                pending.endOperation();
+            });
         }
         return sequence;
     }

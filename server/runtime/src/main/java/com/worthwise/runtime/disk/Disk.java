@@ -62,4 +62,7 @@ public interface Disk {
     long getTotalBytes();
 
     DiskSpace getSpace();
+
+    /** Returns the tracker of this disk's reads, to which the write-ahead log adds its fsyncs. */
+    PendingOperations getPendingOperations();
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The handlers of one node, by method ID. Thread-safe. */
 public final class HandlerRegistry {
-    private static final int METHOD_ID_LIMIT = 1100;
+    private static final int METHOD_ID_LIMIT = 1200;
 
     private final AtomicReferenceArray<@Nullable Registration<?, ?>> registrations =
             new AtomicReferenceArray<>(METHOD_ID_LIMIT);

@@ -1,5 +1,6 @@
 package com.worthwise.storage.file;
 
+import com.worthwise.runtime.disk.PendingOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,6 +18,8 @@ import java.util.function.Supplier;
  */
 public final class IoStatistics {
     private static final ScopedValue<Activity> ACTIVITY = ScopedValue.newInstance();
+
+    final PendingOperations pendingOperations = new PendingOperations();
 
     private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
     private final Map<String, Source> sourcesByName = new ConcurrentHashMap<>();
@@ -53,6 +56,10 @@ public final class IoStatistics {
             Activity activity = ACTIVITY.orElse(defaultActivity);
             Counters counters = countersByActivity.get(activity);
             return counters != null ? counters : countersByActivity.computeIfAbsent(activity, this::createCounters);
+        }
+
+        public PendingOperations.Generation beginRead() {
+            return pendingOperations.beginOperation();
         }
 
         private Counters createCounters(Activity activity) {

@@ -2,6 +2,7 @@ package com.worthwise.storage.file;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.PendingOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -77,6 +78,7 @@ final class LocalFile implements DiskFile {
     }
 
     int readUncounted(long offset, ByteBuffer target) {
+        PendingOperations.Generation pending = ioSource.beginRead();
         try {
             int totalBytes = 0;
             while (target.hasRemaining()) {
@@ -91,6 +93,8 @@ final class LocalFile implements DiskFile {
             DiskException failure = LocalVolume.createFailure("read", path, e);
             // Like a bad checksum, a bad sector costs only this file's data.
             throw failure.getKind() == DiskException.Kind.IO_ERROR ? DiskException.createReadError(failure) : failure;
+        } finally {
+            pending.endOperation();
         }
     }
 

@@ -5,6 +5,7 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.disk.FileRead;
+import com.worthwise.runtime.disk.PendingOperations;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -66,7 +67,12 @@ public final class LocalVolume implements Volume {
         countReads(reads);
         int[] startPositions = new int[reads.size()];
         Arrays.setAll(startPositions, index -> reads.get(index).target().position());
-        DirectReads.tryReads(reads);
+        PendingOperations.Generation pending = statistics.pendingOperations.beginOperation();
+        try {
+            DirectReads.tryReads(reads);
+        } finally {
+            pending.endOperation();
+        }
         // An ordinary read completes what is left, and reports the end of the file or the cause of a failure.
         List<FileRead> remainingReads = new ArrayList<>();
         for (int index = 0; index < startPositions.length; index++) {
@@ -100,6 +106,11 @@ public final class LocalVolume implements Volume {
             }
         }
         reads.forEach(read -> ((LocalFile) read.file()).readUncounted(read.offset(), read.target()));
+    }
+
+    @Override
+    public PendingOperations getPendingOperations() {
+        return statistics.pendingOperations;
     }
 
     @Override

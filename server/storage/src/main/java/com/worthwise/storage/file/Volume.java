@@ -3,6 +3,7 @@ package com.worthwise.storage.file;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
+import com.worthwise.runtime.disk.PendingOperations;
 import java.util.List;
 
 /**
@@ -21,6 +22,8 @@ public interface Volume {
 
     /** Performs {@code reads} concurrently, for a caller that benefits from the page cache. */
     void readCached(List<FileRead> reads);
+
+    PendingOperations getPendingOperations();
 
     boolean exists(String path);
 

@@ -1,6 +1,7 @@
 package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.PendingOperations;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.file.IoStatistics;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -90,6 +92,17 @@ final class RocksHandle {
     /** Attributes the calling thread's latest reads to {@code table}. Call it inside a guarded operation. */
     void recordReads(Table table, IoStatistics.Activity activity) {
         BlockReadCounter.recordReads(database, Objects.requireNonNull(ioSources.get(table.name())), activity);
+    }
+
+    /** Reads one row, as a pending operation of the disk. Call it inside a guarded operation. */
+    byte @Nullable [] readValue(Table table, ReadOptions options, byte[] key) throws RocksDBException {
+        PendingOperations.Generation pending =
+                Objects.requireNonNull(ioSources.get(table.name())).beginRead();
+        try {
+            return database.get(getFamily(table), options, key);
+        } finally {
+            pending.endOperation();
+        }
     }
 
     List<ColumnFamilyHandle> getFamilies() {

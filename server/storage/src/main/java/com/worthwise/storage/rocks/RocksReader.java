@@ -32,10 +32,9 @@ final class RocksReader implements Database.Snapshot, RocksHandle.Dependent {
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         // RocksDB.multiGetAsList reports a failed read as an absent key, which would hide corruption.
-        handle.runGuarded(database -> {
-            var family = handle.getFamily(table);
+        handle.runGuarded(_ -> {
             for (byte[] key : keys) {
-                values.add(database.get(family, getOptions(), key));
+                values.add(handle.readValue(table, getOptions(), key));
             }
             handle.recordReads(table, IoStatistics.Activity.ACCESS);
         });

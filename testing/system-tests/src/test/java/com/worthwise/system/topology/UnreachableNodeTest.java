@@ -3,13 +3,16 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.consensus.message.RaftBatch;
+import com.worthwise.consensus.message.RaftEnvelope;
+import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own calls succeed, while no call reaches it, as with a certificate that its peers reject. */
 final class UnreachableNodeTest {
@@ -18,7 +21,9 @@ final class UnreachableNodeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void logReplicasWithoutEntriesAreStalled(boolean restartsNode) {
-        dropCallsTo("log-2");
+        dropCallsTo(
+                "log-2",
+                message -> message.payload() instanceof RaftEnvelope || message.payload() instanceof RaftBatch);
         if (restartsNode) {
             cluster.killNode("log-2");
             cluster.startNode("log-2");
@@ -41,22 +46,38 @@ final class UnreachableNodeTest {
     }
 
     @Test
-    @ExpectedToFail("The state of a store replica comes only from its own heartbeats")
     void unreachableStoreNodeIsNotHealthy() {
-        dropCallsTo("text-1");
+        assertUnreachableNodeIsDown("text-1");
+    }
+
+    @Test
+    void unreachableLogNodeIsNotHealthy() {
+        assertUnreachableNodeIsDown("log-2");
+    }
+
+    private void assertUnreachableNodeIsDown(String name) {
+        dropCallsTo(name, _ -> true);
         cluster.waitFor(Duration.ofSeconds(30));
 
         assertThat(getStatus().isHealthy()).isFalse();
+        assertThat(getStatus().nodes())
+                .allMatch(node -> node.state().equals(node.name().equals(name) ? "down" : "up"));
+        assertThat(cluster.getNode(name).isReadyForRequests()).isFalse();
+        assertThat(cluster.getNode(name).areReplicasReady()).isFalse();
+
+        cluster.getSimulation().getNetwork().removeInterceptor();
+        cluster.getOperator().waitUntilHealthy();
     }
 
     private ClusterStatus getStatus() {
         return cluster.getOperator().findStatus("").orElseThrow();
     }
 
-    private void dropCallsTo(String name) {
+    private void dropCallsTo(String name, Predicate<SimulatedNetwork.Message> filter) {
         String address = SimulatedCluster.getAddress(name);
         cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
             if (message.response()
+                    || !filter.test(message)
                     || !message.receiver().equals(address)
                     || message.sender().equals(address)) {
                 deliver.accept(message.payload());
