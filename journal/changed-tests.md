@@ -162,6 +162,8 @@ A second reader (a model), who wrote none of these changes, compared them with `
 | `BackupSimulationTest.refusesRequestsToAWorkspaceWhose*` | A restart no longer ends a restore, so missing objects do. The assertions are the same |
 | `ZoneLossSimulationTest` | The random case failed 7 of 45 extra seeds. Three showed a bug, which is fixed. Four lost a zone into which a repair had put a majority, which placement now forbids. The case again loses a second zone also after repairs. `powerLossWaitsForOneCommand*` retries until a gateway answers |
 | `WalDamageTest` | Its setup lets C receive the entries that start the leader's term before C is killed. In one schedule, the zeroed header had otherwise destroyed the only copies of one |
+| `BackpressureTest.diskOfAFollower*`, `nearlyFullDiskRefuses*` | The refusal needs two low disks, or one beside a dead voter. One low disk must admit the put |
+| `UnreachableNodeTest.logReplicasWithoutEntriesAreStalled` | Drops only Raft messages. A node that no call reaches is now `down`, which a new case requires |
 
 ## With entries that carry outcomes, and imports that keep later changes
 

@@ -51,4 +51,3 @@ been shown are in the [README](../README.md#known-issues).
 ## Seen once or by reading, without a test
 
 - Keyword search misses the names in `C#+Java` and `C++and`, and lists of Base58 IDs of 88 characters.
-- `recover --lost-node` took 55 s beside paused nodes, and under 10 s beside killed ones.

@@ -15,4 +15,4 @@ Counting only a majority for puts was rejected. It keeps puts flowing, but lets 
 **Test.** `BackpressureTest.diskOfAFollowerRefusesWritesBeforeItIsFull`.
 
 **Cost.** One low disk now stops the puts of every partition that it votes in, not only of those that it leads, until it has space, is
-drained or is stopped.
+drained or is stopped. [That was later reversed](../gray-failures.md#one-low-disk).

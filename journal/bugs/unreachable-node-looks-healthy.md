@@ -16,8 +16,7 @@ A failed connection names its root cause. The manual says to restart without wai
 
 **Cost.** A new value of a replica's `state`.
 
-**Still open.** The controller does not replace such a node's replicas, its `/readyz/replicas` answers 200, and its store replicas stay
-`serving` (`UnreachableNodeTest.unreachableStoreNodeIsNotHealthy`). That needs a probe from the controller to each node, which was not tried.
+**Later.** The controller now probes each node, and [treats such a node as down](../gray-failures.md).
 
 **Rejected.** Refusing to start with such a certificate. A node does not know which authorities its peers trust or whether it will have peers:
 a single node works with a certificate that omits its advertised host. A wrong clock at boot would stop a node too.
