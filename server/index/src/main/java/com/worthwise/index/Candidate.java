@@ -10,6 +10,9 @@ final class Candidate {
     /** Equal for the copies of one vector in one list. */
     final long vectorHash;
 
+    /** The number of codes that the search had read when it reached the posting. */
+    final int scannedCount;
+
     CodeList list;
     int position;
 
@@ -26,6 +29,7 @@ final class Candidate {
             ResidualScorer scorer,
             CodeList list,
             int position,
+            int scannedCount,
             float centroidScore,
             long vectorHash,
             float estimate,
@@ -33,6 +37,7 @@ final class Candidate {
         this.scorer = scorer;
         this.list = list;
         this.position = position;
+        this.scannedCount = scannedCount;
         this.centroidScore = centroidScore;
         this.vectorHash = vectorHash;
         this.estimate = estimate;

@@ -1,13 +1,12 @@
 package com.worthwise.index;
 
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps the postings of one search whose estimates are within their error of the best ones. Most of them drop out as the
@@ -15,7 +14,7 @@ import java.util.List;
  */
 final class CandidateCollector {
     /** Wider than {@link Candidate#SIGN_MARGIN}, because the best estimates are on average above their true scores. */
-    static final float COLLECTION_MARGIN = Candidate.SIGN_MARGIN + 1.25f;
+    static final float COLLECTION_MARGIN = Candidate.SIGN_MARGIN + 0.75f;
 
     private static final int BASE_SHORTLIST_SIZE = 16_000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
@@ -27,9 +26,8 @@ final class CandidateCollector {
     private final TopScores resultEstimates;
     private final TopScores sampleEstimates;
 
-    // Each estimate that entered the sample, and the number of codes that had been scanned by then.
-    private final FloatArrayList sampledEstimates = new FloatArrayList();
-    private final IntArrayList sampledScanCounts = new IntArrayList();
+    /** Each candidate that entered the sample, in the order of the scan. */
+    private final List<Candidate> sampled = new ArrayList<>();
 
     /** Not accepted yet, and good enough for the sample. */
     private final List<Candidate> leading = new ArrayList<>();
@@ -93,8 +91,7 @@ final class CandidateCollector {
             if (candidate.estimate <= sampleEstimates.getMinScore()) {
                 deferred.add(candidate);
             } else if (tryAccept(candidate)) {
-                sampledEstimates.add(candidate.estimate);
-                sampledScanCounts.add(scannedCount);
+                sampled.add(candidate);
                 sampleEstimates.addScore(candidate.estimate);
                 resultEstimates.addScore(candidate.estimate);
             }
@@ -104,13 +101,21 @@ final class CandidateCollector {
 
     /** Returns the share of the sample that was found after the first {@code earlyCount} scanned codes. */
     double computeLateShare(int earlyCount) {
-        int lateCount = 0;
-        for (int index = sampledEstimates.size() - 1;
-                index >= 0 && sampledScanCounts.getInt(index) > earlyCount;
-                index--) {
-            lateCount += sampledEstimates.getFloat(index) >= sampleEstimates.getMinScore() ? 1 : 0;
+        return computeSampleShare(candidate -> candidate.scannedCount > earlyCount);
+    }
+
+    /** The same for the postings among those that are {@link Codebook.Calibration#getNovelCosine novel}. */
+    double computeNovelShare(int earlyCount) {
+        return computeSampleShare(
+                candidate -> candidate.scannedCount > earlyCount && candidate.scorer.isNovel(candidate));
+    }
+
+    private double computeSampleShare(Predicate<Candidate> isCounted) {
+        int count = 0;
+        for (Candidate candidate : sampled) {
+            count += candidate.estimate >= sampleEstimates.getMinScore() && isCounted.test(candidate) ? 1 : 0;
         }
-        return (double) lateCount / sampleCount;
+        return (double) count / sampleCount;
     }
 
     /** With {@code hasResidualPlanes}, it narrows the bounds of the entries whose signs leave them a chance to be results. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class CentroidRanking {
     private static final int BUCKET_COUNT = 512;
     private static final int MIN_LOOKAHEAD_COUNT = 128;
+    private static final float LOOKAHEAD_SHARE = 0.2f;
+    private static final float STEP_SHARE = 0.125f;
     private static final int PREFETCH_COUNT = 32;
 
     private final CentroidTable centroids;
@@ -51,9 +53,10 @@ final class CentroidRanking {
 
     /** Makes the first {@code rankCount} ranks valid. */
     void rankCentroids(int rankCount) {
-        int requiredCount = Math.min(getCount(), rankCount + rankCount / 2 + MIN_LOOKAHEAD_COUNT);
+        int requiredCount =
+                Math.min(getCount(), rankCount + (int) (LOOKAHEAD_SHARE * (float) rankCount) + MIN_LOOKAHEAD_COUNT);
         if (scoredCount < requiredCount) {
-            scoreCentroids(Math.min(getCount(), requiredCount + requiredCount / 4));
+            scoreCentroids(Math.min(getCount(), requiredCount + (int) (STEP_SHARE * (float) requiredCount)));
             Arrays.sort(ranked, finalCount, scoredCount);
         }
         finalCount = Math.max(finalCount, rankCount);

@@ -35,7 +35,7 @@ public final class CodeIndex implements AutoCloseable {
     private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
     private static final double CAPACITY_FACTOR = 1.06;
     private static final int DOCUMENT_HEAP_BYTES = 22;
-    private static final double MAX_OUTLIER_SHARE = 3 * CodebookTrainer.OUTLIER_SHARE;
+    private static final double MAX_OUTLIER_SHARE = 2 * CodebookTrainer.OUTLIER_SHARE;
 
     /** A filter avoids the query's topic if it passes less than this times its usual share in the nearest lists. */
     private static final double MIN_NEAR_MATCH_RATIO = 0.2;
@@ -44,6 +44,9 @@ public final class CodeIndex implements AutoCloseable {
     private static final int MAX_EXHAUSTIVE_COUNT = 1024;
 
     private final int probingThreshold;
+
+    /** Shared by the files, so that a rebuild reuses the memory that it frees. */
+    private final ListAllocator allocator = new ListAllocator();
 
     /** By generation. Only a rebuild has both. */
     private final @Nullable InvertedFile[] files = new InvertedFile[2];
@@ -57,7 +60,7 @@ public final class CodeIndex implements AutoCloseable {
     /** Creates an empty index. Searches scan all of it while its workspace has fewer than {@code probingThreshold} entries. */
     public CodeIndex(Codebook codebook, int probingThreshold) {
         this.probingThreshold = probingThreshold;
-        files[0] = new InvertedFile(codebook);
+        files[0] = new InvertedFile(codebook, allocator);
     }
 
     /** Returns the approximate bytes outside the heap of one entry, unused capacity included. */
@@ -82,7 +85,7 @@ public final class CodeIndex implements AutoCloseable {
 
     /** Returns the bytes outside the heap, without the residual planes. */
     public long getNativeBytes() {
-        return sumOverFiles(InvertedFile::getNativeBytes);
+        return allocator.getNativeBytes();
     }
 
     public long estimateHeapBytes() {
@@ -238,7 +241,7 @@ public final class CodeIndex implements AutoCloseable {
             throw new IllegalStateException("the previous rebuild has not finished");
         }
         generation = 1 - generation;
-        files[generation] = new InvertedFile(codebook);
+        files[generation] = new InvertedFile(codebook, allocator);
         setResidualPlaneCount(getFile(1 - generation).getResidualPlaneCount());
     }
 
@@ -279,7 +282,9 @@ public final class CodeIndex implements AutoCloseable {
     private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
         CandidateCollector collector =
                 new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(workspaceShare));
-        for (int fileGeneration = 0; fileGeneration < files.length; fileGeneration++) {
+        // The previous codebook's file comes first. Results from the other would hide the topics that this codebook
+        // does not know.
+        for (int fileGeneration : new int[] {1 - generation, generation}) {
             if (files[fileGeneration] != null && getFile(fileGeneration).getEntryCount() > 0) {
                 searchFile(fileGeneration, query, documents, workspaceShare, collector);
             }
@@ -299,13 +304,15 @@ public final class CodeIndex implements AutoCloseable {
                 CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
                 (documentId, chunkTag) -> (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
         boolean exhaustive = getEntryCount() < probingThreshold * workspaceShare;
+        double sampleShare = fileGeneration == generation ? (double) file.getEntryCount() / getEntryCount() : 1;
         int matchCount = documents.countDocuments();
         Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
         if (selectivity != Selectivity.SELECTIVE || matchCount >= file.codebook.centroids.getCount()) {
             InvertedFileSearch search = new InvertedFileSearch(file, null, scorer, documents, selectivity, collector);
             if (selectivity == Selectivity.BROAD
                     || search.measureNearMatchShare() >= MIN_NEAR_MATCH_RATIO * matchCount / documentCount) {
-                search.scanLists(exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT, workspaceShare);
+                search.scanLists(
+                        exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT, workspaceShare, sampleShare);
                 return;
             }
         }
@@ -313,7 +320,7 @@ public final class CodeIndex implements AutoCloseable {
         int entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
         if (entryCount > 0) {
             new InvertedFileSearch(file, listIds(primaryIds), scorer, documents, Selectivity.LOCALIZED, collector)
-                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, workspaceShare);
+                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, workspaceShare, sampleShare);
         }
     }
 

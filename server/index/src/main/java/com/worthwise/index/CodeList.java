@@ -33,6 +33,7 @@ final class CodeList {
     /** The centroid of a primary list, or {@link InvertedFile#NO_CENTROID}. */
     final int centroidId;
 
+    private final ListAllocator allocator;
     private final int wordCount;
     private final int headWordCount;
 
@@ -49,7 +50,8 @@ final class CodeList {
     private int sortedCount;
     private int tombstoneCount;
 
-    CodeList(int wordCount, int centroidId) {
+    CodeList(ListAllocator allocator, int wordCount, int centroidId) {
+        this.allocator = allocator;
         this.centroidId = centroidId;
         this.wordCount = wordCount;
         headWordCount = getHeadWordCount(wordCount);
@@ -68,14 +70,19 @@ final class CodeList {
         return size;
     }
 
-    long getNativeBytes() {
-        return memory.byteSize();
-    }
-
     /** Returns the start of the unsorted postings and the {@code bandCount} outermost bands, or the size for no band. */
     int getSuffixStart(int bandCount) {
         int roundedStart = sortedCount * (BAND_COUNT - bandCount) / BAND_COUNT + Kernels.GROUP_SIZE / 4;
         return bandCount == 0 ? size : Math.min(sortedCount, roundedStart) & -Kernels.GROUP_SIZE;
+    }
+
+    /** Returns the start of a group from which on the list has its unsorted postings and all with a cosine below {@code maxCosine}. */
+    int findSuffixStart(float maxCosine) {
+        int start = sortedCount & -Kernels.GROUP_SIZE;
+        while (start > 0 && Posting.getCosine(getWeights(start - 1)) < maxCosine) {
+            start -= Kernels.GROUP_SIZE;
+        }
+        return start;
     }
 
     float getBandCosine(int band) {
@@ -99,6 +106,11 @@ final class CodeList {
             }
         }
         return end;
+    }
+
+    /** The fields that a scan reads can lie in two cache lines. */
+    void prefetchFields(Prefetcher prefetcher) {
+        prefetcher.consumeValue(bandCosines + address + size + sortedCount + headWordCount);
     }
 
     void prefetchPosting(int position, Prefetcher prefetcher) {
@@ -198,7 +210,7 @@ final class CodeList {
     /** Empties the list. */
     void freeMemory() {
         truncateResidualPlanes(0);
-        NativeMemory.freeBytes(memory);
+        allocator.freeBlock(memory);
         memory = MemorySegment.NULL;
         capacity = 0;
         size = 0;
@@ -228,13 +240,9 @@ final class CodeList {
             }
         }
         Arrays.sort(order);
-        CodeList sorted = new CodeList(wordCount, centroidId);
+        CodeList sorted = new CodeList(allocator, wordCount, centroidId);
         sorted.capacity = Kernels.roundUpToGroup(order.length + freeCount + 1);
-        MemorySegment allocated =
-                NativeMemory.allocateBytes((long) sorted.capacity * getPostingBytes(wordCount) + WORD_STRIDE);
-        if (allocated == null) {
-            throw new OutOfMemoryError("cannot allocate a list with capacity=" + sorted.capacity);
-        }
+        MemorySegment allocated = allocator.allocateBlock((long) sorted.capacity * getPostingBytes(wordCount));
         sorted.address = (allocated.address() + WORD_STRIDE - 1) & -WORD_STRIDE;
         long[] signs = new long[wordCount];
         for (long ranked : order) {
@@ -281,6 +289,10 @@ final class CodeList {
         return wordIndex < headWordCount
                 ? getHeadAddress(position, wordIndex)
                 : getTailAddress(position) + (long) (wordIndex - headWordCount) * Long.BYTES;
+    }
+
+    long getGroupBytes() {
+        return (headWordCount + 1) * WORD_STRIDE;
     }
 
     long getHeadAddress(int position, int wordIndex) {

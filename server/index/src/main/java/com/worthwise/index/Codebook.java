@@ -33,7 +33,14 @@ public final class Codebook {
      * @param outlierCosine the cosine to the nearest centroid below which an entry is an outlier
      * @param refinedShare the share of the full codes that are refined
      */
-    record Calibration(float meanProjection, float minSecondaryGain, float outlierCosine, float refinedShare) {}
+    record Calibration(float meanProjection, float minSecondaryGain, float outlierCosine, float refinedShare) {
+        private static final float NOVEL_COSINE_FACTOR = 0.8f;
+
+        /** Returns the cosine to its primary centroid below which a posting is <i>novel</i>: unlike almost all training vectors. */
+        float getNovelCosine() {
+            return NOVEL_COSINE_FACTOR * Math.max(0, outlierCosine);
+        }
+    }
 
     Codebook(
             VectorCodec codec,

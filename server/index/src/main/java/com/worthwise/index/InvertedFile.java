@@ -25,15 +25,15 @@ final class InvertedFile {
     private final Cleaner.Cleanable cleanable;
     private int entryCount;
     private int outlierCount;
-    private long nativeBytes;
     private int residualPlaneCount;
 
-    InvertedFile(Codebook codebook) {
+    InvertedFile(Codebook codebook, ListAllocator allocator) {
         this.codebook = codebook;
         CodeList[] created = new CodeList[2 * codebook.centroids.getCount()];
         Arrays.setAll(
                 created,
-                index -> new CodeList(codebook.codec.getWordsPerPlane(), index % 2 == 0 ? index / 2 : NO_CENTROID));
+                index -> new CodeList(
+                        allocator, codebook.codec.getWordsPerPlane(), index % 2 == 0 ? index / 2 : NO_CENTROID));
         lists = created;
         Arrays.stream(Selectivity.values()).forEach(key -> difficulties.put(key, new QueryDifficulty()));
         cleanable = CLEANER.register(this, () -> Arrays.stream(created).forEach(CodeList::freeMemory));
@@ -65,10 +65,6 @@ final class InvertedFile {
 
     int getOutlierCount() {
         return outlierCount;
-    }
-
-    long getNativeBytes() {
-        return nativeBytes;
     }
 
     long estimateHeapBytes() {
@@ -114,11 +110,11 @@ final class InvertedFile {
 
     /** Gives an entry to {@code newDocumentId}, or removes it if that is {@link CodeList#NO_DOCUMENT}. */
     void reassignEntry(int documentId, int chunkTag, int assignment, int newDocumentId) {
-        long weights = reassignPosting(getList(getPrimaryId(assignment), false), documentId, chunkTag, newDocumentId);
+        long weights = getList(getPrimaryId(assignment), false).reassignPosting(documentId, chunkTag, newDocumentId);
         countEntry(weights, newDocumentId == CodeList.NO_DOCUMENT ? -1 : 0);
         int secondaryId = getSecondaryId(assignment);
         if (secondaryId != NO_CENTROID) {
-            reassignPosting(getList(secondaryId, true), documentId, chunkTag, newDocumentId);
+            getList(secondaryId, true).reassignPosting(documentId, chunkTag, newDocumentId);
         }
     }
 
@@ -127,10 +123,9 @@ final class InvertedFile {
     }
 
     /** Counts what {@link ListCodec} has added to a list. Calls may be concurrent. */
-    synchronized void countRestoredEntries(int addedCount, int addedOutlierCount, long addedBytes) {
+    synchronized void countRestoredEntries(int addedCount, int addedOutlierCount) {
         entryCount += addedCount;
         outlierCount += addedOutlierCount;
-        nativeBytes += addedBytes;
     }
 
     void freeMemory() {
@@ -139,16 +134,7 @@ final class InvertedFile {
 
     private void addPosting(int documentId, int chunkTag, Posting posting, boolean secondary) {
         CodeList list = getList(posting.centroidId(), secondary);
-        nativeBytes -= list.getNativeBytes();
         list.addPosting(documentId, chunkTag, posting.code().words(), posting.weights());
-        nativeBytes += list.getNativeBytes();
-    }
-
-    private long reassignPosting(CodeList list, int documentId, int chunkTag, int newDocumentId) {
-        nativeBytes -= list.getNativeBytes();
-        long weights = list.reassignPosting(documentId, chunkTag, newDocumentId);
-        nativeBytes += list.getNativeBytes();
-        return weights;
     }
 
     private void countEntry(long primaryWeights, int difference) {

@@ -10,6 +10,12 @@ final class InvertedFileSearch {
     /** The yield of the first round is that of the codes after this share of it. */
     private static final float EARLY_SHARE = 0.6f;
 
+    /** The share of novel postings among the best estimates from which a search reads those of every list. */
+    private static final double MIN_SWEEP_NOVEL_SHARE = 0.5;
+
+    /** The same share after that sweep, from which the other postings hardly matter. */
+    private static final double FINAL_NOVEL_SHARE = 0.9;
+
     private final InvertedFile file;
     private final CandidateCollector collector;
     private final ResidualScorer scorer;
@@ -19,6 +25,7 @@ final class InvertedFileSearch {
     private final ListScanner scanner;
     private final CentroidRanking ranking;
     private final Prefetcher prefetcher;
+    private boolean swept;
 
     /** Searches the lists of {@code centroidIds}, which must not be empty, or all lists if that is null. */
     InvertedFileSearch(
@@ -56,14 +63,15 @@ final class InvertedFileSearch {
         return (double) matchCount / postingCount;
     }
 
-    void scanLists(boolean exhaustive, double workspaceShare) {
+    /** {@code sampleShare} is the share of the collector's sample that this file is expected to supply. */
+    void scanLists(boolean exhaustive, double workspaceShare, double sampleShare) {
         if (selectivity == Selectivity.LOCALIZED) {
             scorer.widenMargins();
         }
         if (exhaustive) {
             scanAllLists();
         } else {
-            scanNearestLists(workspaceShare);
+            scanNearestLists(workspaceShare, sampleShare);
         }
     }
 
@@ -77,7 +85,7 @@ final class InvertedFileSearch {
     }
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
-    private void scanNearestLists(double workspaceShare) {
+    private void scanNearestLists(double workspaceShare, double sampleShare) {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
@@ -95,9 +103,15 @@ final class InvertedFileSearch {
         int checkedCount = 0;
         int bandCount = 0;
         while (bandCount < listCount * CodeList.BAND_COUNT) {
+            boolean sweptBeforeRound = swept;
             for (int rank = 0; rank < listCount; rank++) {
                 if (rank % PREFETCH_COUNT == 0) {
                     prefetchLists(rank);
+                }
+                if (rank >= PREFETCH_COUNT
+                        && Integer.bitCount(rank) == 1
+                        && completesByNovelPostings(rule, startCount, primaryBandCounts)) {
+                    return;
                 }
                 rule.setRequiredScore((collector.getMinSampleEstimate() - scoreOffset) * scoreScale);
                 if (rule.isBeyondBudget(rank + 1, ranking.getScore(rank))) {
@@ -109,11 +123,17 @@ final class InvertedFileSearch {
                 }
             }
             scanner.scanQueuedRanges();
+            if (completesByNovelPostings(rule, startCount, primaryBandCounts)) {
+                return;
+            }
             int count = collector.getScannedCount() - startCount;
-            // A doubling that read few codes is no evidence of convergence.
-            if (count > checkedCount + checkedCount / 4) {
+            // Neither a round with a sweep nor a doubling that read few codes is evidence of convergence.
+            if (swept != sweptBeforeRound) {
+                checkedCount = count;
+            } else if (count > checkedCount + checkedCount / 4) {
                 int earlyCount = checkedCount > 0 ? checkedCount : (int) (EARLY_SHARE * (float) count);
                 float yield = (float) (collector.computeLateShare(startCount + earlyCount)
+                        / sampleShare
                         / StrictMath.log((double) count / earlyCount));
                 if (checkedCount == 0) {
                     difficulty.recordYield(yield);
@@ -128,14 +148,43 @@ final class InvertedFileSearch {
         }
     }
 
+    /** Sweeps once if the results found after {@code startCount} codes are novel. Returns true if nothing else is then worth reading. */
+    private boolean completesByNovelPostings(StopRule rule, int startCount, byte[] bandCounts) {
+        if (swept || collector.computeNovelShare(startCount) < MIN_SWEEP_NOVEL_SHARE) {
+            return false;
+        }
+        swept = true;
+        rule.removeCodeLimit();
+        sweepNovelPostings(bandCounts);
+        return collector.computeNovelShare(startCount) >= FINAL_NOVEL_SHARE;
+    }
+
+    /**
+     * Reads the unread postings of every primary list that can be novel. Chunks of a topic that the codebook does not know are in
+     * arbitrary lists, so neither the ranks nor the yields tell where they are.
+     */
+    private void sweepNovelPostings(byte[] bandCounts) {
+        for (int rank = 0; rank < ranking.getCount(); rank++) {
+            if (rank % PREFETCH_COUNT == 0) {
+                prefetchLists(rank);
+            }
+            CodeList list = file.getList(ranking.getId(rank), false);
+            scanner.queueRange(
+                    list,
+                    list.findSuffixStart(file.codebook.calibration.getNovelCosine()),
+                    list.getSuffixStart(bandCounts[rank]),
+                    ranking.getScore(rank));
+        }
+        scanner.scanQueuedRanges();
+    }
+
     /** The cache misses of several lists overlap here. */
     private void prefetchLists(int startRank) {
         int endRank = Math.min(startRank + PREFETCH_COUNT, ranking.getCount());
         ranking.rankCentroids(endRank);
         for (int rank = startRank; rank < endRank; rank++) {
-            prefetcher.consumeValue(
-                    (long) file.getList(ranking.getId(rank), false).getSize()
-                            + file.getList(ranking.getId(rank), true).getSize());
+            file.getList(ranking.getId(rank), false).prefetchFields(prefetcher);
+            file.getList(ranking.getId(rank), true).prefetchFields(prefetcher);
         }
     }
 

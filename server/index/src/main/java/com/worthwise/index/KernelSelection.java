@@ -67,7 +67,8 @@ public final class KernelSelection {
         MemorySegment groups = Arena.ofAuto()
                 .allocateFrom(
                         ValueLayout.JAVA_LONG,
-                        random.longs(MAX_CODE_COUNT * (wordCount + 1L)).toArray());
+                        random.longs(Kernels.GROUP_SIZE * (wordCount + 1L)).toArray());
+        PostingBatch batch = new PostingBatch();
         byte[] levels = new byte[values.length];
         float[] decoded = new float[values.length];
         // The calls vary as real ones do, since a path that the profile has not seen would discard the compiled code.
@@ -95,14 +96,11 @@ public final class KernelSelection {
                     distances[3] += (long) kernels.computeInnerProduct(decoded, decoded);
                     kernels.quantizeValues(decoded, call, 12, 1 + call % Byte.SIZE, levels, distances);
                 }),
-                new Comparison(
-                        "posting",
-                        () -> postingKernels = SIMD,
-                        (kernels, call) -> distances[0] += kernels.estimatePostings(
-                                groups.address(),
-                                1 + call % (MAX_CODE_COUNT / Kernels.GROUP_SIZE),
-                                postingQuery,
-                                distances)));
+                new Comparison("posting", () -> postingKernels = SIMD, (kernels, call) -> {
+                    batch.addresses[call] = groups.address();
+                    batch.groupCount = 1 + call;
+                    kernels.estimatePostings(batch, postingQuery);
+                }));
         List<Comparison> undecided = new ArrayList<>(comparisons);
         for (int round = 0; !undecided.isEmpty() && nanoClock.getAsLong() - deadlineNanos < 0; round++) {
             undecided.removeIf(comparison -> comparison.trySelectSimd(nanoClock));

@@ -21,11 +21,8 @@ interface Kernels {
     /** Writes the weighted distance from the four planes of {@code query} to each of {@code count} interleaved codes. */
     void computeQueryDistances(long[] codes, int count, long[] query, long[] distances);
 
-    /**
-     * Writes the estimates of up to 8 groups of postings at the native {@code address}, in the layout of {@link CodeList}. Returns
-     * one bit for each posting, set if it reaches a threshold of {@code query}.
-     */
-    long estimatePostings(long address, int groupCount, PostingQuery query, long[] estimates);
+    /** Writes the estimates and the matches of {@code batch}. */
+    void estimatePostings(PostingBatch batch, PostingQuery query);
 
     /** Writes the Hamming distance from {@code signCode} to each of {@code count} interleaved codes. */
     void computeHammingDistances(long[] codes, int count, long[] signCode, long[] distances);

@@ -149,7 +149,6 @@ public final class ListCodec {
             return true;
         }
         CodeList list = getList(listIndex);
-        long previousBytes = list.getNativeBytes();
         int outlierCount = 0;
         boolean complete = true;
         list.reserveCapacity(claimedCount + remainingCount - count);
@@ -173,7 +172,7 @@ public final class ListCodec {
         if (remainingCount == count) {
             list.restoreBands();
         }
-        file.countRestoredEntries(primary ? claimedCount : 0, outlierCount, list.getNativeBytes() - previousBytes);
+        file.countRestoredEntries(primary ? claimedCount : 0, outlierCount);
         return complete;
     }
 

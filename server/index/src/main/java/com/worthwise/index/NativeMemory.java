@@ -1,5 +1,8 @@
 package com.worthwise.index;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -14,8 +17,23 @@ public final class NativeMemory {
     static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final MethodHandle MALLOC =
-            linkFunction("malloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG));
+            linkFunction("malloc", FunctionDescriptor.of(ValueLayout.ADDRESS, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
+
+    static final boolean HAS_HUGE_PAGES = System.getProperty("os.name", "").equals("Linux");
+    static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    // The values of Linux on x86-64 and AArch64.
+    private static final int PROT_READ_WRITE = 0x3;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final long MAP_FAILED = -1;
+
+    private static final MethodHandle MMAP = linkFunction(
+            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle MADVISE =
+            linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
 
     private NativeMemory() {}
 
@@ -34,6 +52,31 @@ public final class NativeMemory {
             FREE.invokeExact(bytes);
         } catch (Throwable e) {
             throw new IllegalStateException("free failed: sizeBytes=" + bytes.byteSize(), e);
+        }
+    }
+
+    /**
+     * Returns memory whose aligned parts get transparent huge pages if the kernel has them, or null if the mapping fails. It requires
+     * {@link #HAS_HUGE_PAGES}.
+     */
+    static @Nullable MemorySegment mapHugePages(long sizeBytes) {
+        try {
+            long address = (long) MMAP.invokeExact(0L, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+            if (address == MAP_FAILED) {
+                return null;
+            }
+            MADVISE.invokeExact(address, sizeBytes, MADV_HUGEPAGE);
+            return ALL.asSlice(address, sizeBytes);
+        } catch (Throwable e) {
+            throw new IllegalStateException("mmap failed: sizeBytes=" + sizeBytes, e);
+        }
+    }
+
+    static void unmapPages(MemorySegment mapping) {
+        try {
+            MUNMAP.invokeExact(mapping.address(), mapping.byteSize());
+        } catch (Throwable e) {
+            throw new IllegalStateException("munmap failed: sizeBytes=" + mapping.byteSize(), e);
         }
     }
 

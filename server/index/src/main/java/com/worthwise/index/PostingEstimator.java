@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * below the results that the head of the code proves it. The others are queued, so that the cache misses of their tails overlap.
  */
 final class PostingEstimator {
-    private static final int BLOCK_SIZE = Long.SIZE;
-    private static final int QUEUE_CAPACITY = 2 * BLOCK_SIZE;
+    private static final int QUEUE_CAPACITY = 128;
+
+    /** Batches start small and double, because the first ones have no threshold yet and read every tail. */
+    private static final int FIRST_GROUP_COUNT = 8;
 
     /** In standard errors. A tail is read if the estimate from the head is at most this far below the last result's. */
-    private static final float HEAD_MARGIN = 2.3f;
+    private static final float HEAD_MARGIN = 2f;
 
     /** The value of a score of 1 in fixed-point arithmetic. */
     private static final float SCORE_UNIT = 0x1p44f;
@@ -39,18 +41,31 @@ final class PostingEstimator {
     private final float headMargin;
     private final long signFactor;
     private final long maxTailProduct;
-    private final long[] headEstimates = new long[BLOCK_SIZE];
+    private final Prefetcher prefetcher;
+
+    // The queued groups.
+    private final PostingBatch batch = new PostingBatch();
+    private final int[] groupStarts = new int[PostingBatch.MAX_GROUP_COUNT];
+    private final int[] groupRangeIndexes = new int[PostingBatch.MAX_GROUP_COUNT];
+
+    // The ranges of those groups.
+    private final CodeList[] rangeLists = new CodeList[PostingBatch.MAX_GROUP_COUNT];
+    private final int[] rangeEnds = new int[PostingBatch.MAX_GROUP_COUNT];
+    private final float[] rangeScores = new float[PostingBatch.MAX_GROUP_COUNT];
+    private int rangeCount;
+    private int maxGroupCount = FIRST_GROUP_COUNT;
+
     private final long[] tailWords;
     private final long[] tailDistances = new long[QUEUE_CAPACITY];
 
     // The queued postings. A partial estimate lacks the term of the tail.
     private final CodeList[] lists = new CodeList[QUEUE_CAPACITY];
     private final int[] positions = new int[QUEUE_CAPACITY];
+    private final int[] scannedCounts = new int[QUEUE_CAPACITY];
     private final long[] tailAddresses = new long[QUEUE_CAPACITY];
     private final long[] partialEstimates = new long[QUEUE_CAPACITY];
     private final short[] signWeights = new short[QUEUE_CAPACITY];
     private final float[] centroidScores = new float[QUEUE_CAPACITY];
-    private final float[] errorsPerWeight = new float[QUEUE_CAPACITY];
     private int queuedCount;
 
     /** Unless {@code documents} is null, it tests that filter before it reads a tail. */
@@ -59,6 +74,7 @@ final class PostingEstimator {
         this.scorer = scorer;
         this.collector = collector;
         this.documents = documents;
+        prefetcher = scorer.prefetcher;
         CenteredVector query = scorer.query;
         int headWordCount = CodeList.getHeadWordCount(planes.getWordsPerPlane());
         BitPlanes head = planes.sliceWords(0, headWordCount);
@@ -80,29 +96,61 @@ final class PostingEstimator {
     }
 
     /** {@code rangeStart} must be a multiple of the kernels' group size. */
-    void estimateRange(CodeList list, int rangeStart, int end, float centroidScore) {
-        headQuery.centroidFactor = (long) (lengthFactor * centroidScore);
-        float errorPerWeight = computeErrorPerWeight(centroidScore) * scorer.getMarginFactor();
-        headQuery.marginFactor = (long) (headMargin * scorer.getMarginFactor());
-        collector.countScannedCodes(end - rangeStart);
-        for (int start = rangeStart; start < end; start += BLOCK_SIZE) {
-            int count = Math.min(BLOCK_SIZE, end - start);
-            headQuery.minBound = convertThreshold(collector.getMinBound());
-            headQuery.minEstimate = convertThreshold(collector.getMinSampleEstimate());
-            long matches = KernelSelection.getPostingKernels()
-                    .estimatePostings(
-                            list.getHeadAddress(start, 0),
-                            Math.ceilDiv(count, Kernels.GROUP_SIZE),
-                            headQuery,
-                            headEstimates);
-            queueMatches(list, start, matches & (-1L >>> (BLOCK_SIZE - count)), centroidScore, errorPerWeight);
-            if (queuedCount > QUEUE_CAPACITY - BLOCK_SIZE) {
-                estimateQueuedTails();
+    void queueRange(CodeList list, int rangeStart, int end, float centroidScore) {
+        long centroidFactor = (long) (lengthFactor * centroidScore);
+        long groupBytes = list.getGroupBytes();
+        for (int start = rangeStart; start < end; ) {
+            int firstGroup = batch.groupCount;
+            int count = Math.min(maxGroupCount - firstGroup, Math.ceilDiv(end - start, Kernels.GROUP_SIZE));
+            long address = list.getHeadAddress(start, 0);
+            for (int group = firstGroup; group < firstGroup + count; group++) {
+                batch.addresses[group] = address;
+                batch.centroidFactors[group] = centroidFactor;
+                groupStarts[group] = start;
+                groupRangeIndexes[group] = rangeCount;
+                address += groupBytes;
+                start += Kernels.GROUP_SIZE;
+            }
+            collector.countScannedCodes(Math.min(start, end) - groupStarts[firstGroup]);
+            rangeLists[rangeCount] = list;
+            rangeEnds[rangeCount] = end;
+            rangeScores[rangeCount++] = centroidScore;
+            batch.groupCount += count;
+            if (batch.groupCount == maxGroupCount) {
+                estimateHeads();
             }
         }
     }
 
-    void estimateQueuedTails() {
+    /** Offers the collector the best of all queued postings. */
+    void estimateQueuedRanges() {
+        estimateHeads();
+        estimateTails();
+    }
+
+    private void estimateHeads() {
+        if (batch.groupCount == 0) {
+            return;
+        }
+        prefetcher.readGroups(batch.addresses, batch.groupCount, rangeLists[0].getGroupBytes());
+        headQuery.marginFactor = (long) (headMargin * scorer.getHeadMarginFactor());
+        headQuery.minBound = convertThreshold(collector.getMinBound());
+        headQuery.minEstimate = convertThreshold(collector.getMinSampleEstimate());
+        KernelSelection.getPostingKernels().estimatePostings(batch, headQuery);
+        for (int word = 0; word < batch.matches.length; word++) {
+            for (long remaining = batch.matches[word]; remaining != 0; remaining &= remaining - 1) {
+                queueTail(word * Long.SIZE + Long.numberOfTrailingZeros(remaining));
+            }
+        }
+        batch.groupCount = 0;
+        rangeCount = 0;
+        if (maxGroupCount < PostingBatch.MAX_GROUP_COUNT || queuedCount >= QUEUE_CAPACITY / 2) {
+            maxGroupCount = Math.min(2 * maxGroupCount, PostingBatch.MAX_GROUP_COUNT);
+            estimateTails();
+        }
+    }
+
+    private void estimateTails() {
         int wordCount = tailQuery.getWordsPerPlane();
         // The inner loop reads one word of each tail, so that their cache misses overlap.
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
@@ -119,34 +167,50 @@ final class PostingEstimator {
             long fixedEstimate = partialEstimates[index]
                     + signWeights[index] * signFactor * (maxTailProduct - 2 * tailDistances[index]);
             float estimate = (float) fixedEstimate / SCORE_UNIT;
-            float error = errorsPerWeight[index] * signWeights[index] / SCORE_UNIT;
+            float error = computeErrorPerWeight(centroidScores[index])
+                    * scorer.getMarginFactor()
+                    * signWeights[index]
+                    / SCORE_UNIT;
             if (estimate + CandidateCollector.COLLECTION_MARGIN * error >= collector.getMinBound()
                     || estimate >= collector.getMinSampleEstimate()) {
                 collector.offerCandidate(new Candidate(
-                        scorer, lists[index], positions[index], centroidScores[index], fixedEstimate, estimate, error));
+                        scorer,
+                        lists[index],
+                        positions[index],
+                        scannedCounts[index],
+                        centroidScores[index],
+                        fixedEstimate,
+                        estimate,
+                        error));
             }
         }
         queuedCount = 0;
         collector.updateThresholds();
     }
 
-    private void queueMatches(CodeList list, int start, long matches, float centroidScore, float errorPerWeight) {
-        for (long remaining = matches; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            int position = start + index;
-            if (documents == null || documents.containsDocument(list.getDocumentId(position))) {
-                long weights = list.getWeights(position);
-                long centroidTerm = Posting.getMeanWeight(weights) * headQuery.meanFactor
-                        + Posting.getCentroidWeight(weights) * headQuery.centroidFactor;
-                lists[queuedCount] = list;
-                positions[queuedCount] = position;
-                tailAddresses[queuedCount] = list.getTailAddress(position);
-                partialEstimates[queuedCount] =
-                        centroidTerm + (long) ((double) (headEstimates[index] - centroidTerm) * headShare);
-                signWeights[queuedCount] = Posting.getSignWeight(weights);
-                errorsPerWeight[queuedCount] = errorPerWeight;
-                centroidScores[queuedCount++] = centroidScore;
-            }
+    /** {@code index} is that of a posting in the batch. */
+    private void queueTail(int index) {
+        int group = index / Kernels.GROUP_SIZE;
+        int range = groupRangeIndexes[group];
+        CodeList list = rangeLists[range];
+        int position = groupStarts[group] + index % Kernels.GROUP_SIZE;
+        if (position >= rangeEnds[range]
+                || (documents != null && !documents.containsDocument(list.getDocumentId(position)))) {
+            return;
+        }
+        long weights = list.getWeights(position);
+        long centroidTerm = Posting.getMeanWeight(weights) * headQuery.meanFactor
+                + Posting.getCentroidWeight(weights) * batch.centroidFactors[group];
+        lists[queuedCount] = list;
+        positions[queuedCount] = position;
+        scannedCounts[queuedCount] = collector.getScannedCount();
+        tailAddresses[queuedCount] = list.getTailAddress(position);
+        partialEstimates[queuedCount] =
+                centroidTerm + (long) ((double) (batch.estimates[index] - centroidTerm) * headShare);
+        signWeights[queuedCount] = Posting.getSignWeight(weights);
+        centroidScores[queuedCount++] = rangeScores[range];
+        if (queuedCount == QUEUE_CAPACITY) {
+            estimateTails();
         }
     }
 

@@ -5,14 +5,13 @@ package com.worthwise.index;
  *
  * <pre>estimate = meanWeight * meanFactor + centroidWeight * centroidFactor + signWeight * (signOffset + distance * distanceFactor)</pre>
  *
- * A posting matches if its estimate reaches {@code minEstimate}, or with {@code signWeight * marginFactor} reaches {@code minBound}.
+ * The {@link PostingBatch} has {@code centroidFactor}. A posting matches if its estimate reaches {@code minEstimate}, or with {@code signWeight * marginFactor} reaches {@code minBound}.
  */
 final class PostingQuery {
     /** The four planes of the query. */
     final long[] words;
 
     long meanFactor;
-    long centroidFactor;
     long signOffset;
     long distanceFactor;
     long marginFactor;

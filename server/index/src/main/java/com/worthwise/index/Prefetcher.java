@@ -32,6 +32,31 @@ final class Prefetcher {
         lineCount = 0;
     }
 
+    /** Reads {@code groupBytes} from each of the first {@code count} of {@code addresses}, seven lines in each iteration. */
+    void readGroups(long[] addresses, int count, long groupBytes) {
+        long sum = 0;
+        long lastLine = groupBytes - LINE_BYTES;
+        for (long first = 0; first < groupBytes; first += 7 * LINE_BYTES) {
+            long second = Math.min(first + LINE_BYTES, lastLine);
+            long third = Math.min(first + 2 * LINE_BYTES, lastLine);
+            long fourth = Math.min(first + 3 * LINE_BYTES, lastLine);
+            long fifth = Math.min(first + 4 * LINE_BYTES, lastLine);
+            long sixth = Math.min(first + 5 * LINE_BYTES, lastLine);
+            long seventh = Math.min(first + 6 * LINE_BYTES, lastLine);
+            for (int index = 0; index < count; index++) {
+                long address = addresses[index];
+                sum += NativeMemory.readLong(address + first)
+                        + NativeMemory.readLong(address + second)
+                        + NativeMemory.readLong(address + third)
+                        + NativeMemory.readLong(address + fourth)
+                        + NativeMemory.readLong(address + fifth)
+                        + NativeMemory.readLong(address + sixth)
+                        + NativeMemory.readLong(address + seventh);
+            }
+        }
+        checksum += sum;
+    }
+
     /** Takes a value that the caller read only to prefetch it. */
     void consumeValue(long value) {
         checksum += value;

@@ -9,6 +9,7 @@ final class ResidualScorer {
     private static final float MARGIN = 1.25f;
 
     private static final float WIDE_MARGIN_FACTOR = 1.3f;
+    private static final float WIDE_HEAD_MARGIN_FACTOR = 1.5f;
     private static final int QUERY_PLANE_COUNT = 5;
     private static final int BATCH_SIZE = 16;
 
@@ -27,7 +28,7 @@ final class ResidualScorer {
     private final VectorCodec.CodeScorer[] scorers = new VectorCodec.CodeScorer[CodeIndex.MAX_RESIDUAL_PLANE_COUNT];
     private final float inverseDimensionRoot;
     private final byte[] code;
-    private float marginFactor = 1;
+    private boolean wideMargins;
 
     /** {@code assignmentLookup} takes the document ID and the chunk tag of an entry of {@code file}. */
     ResidualScorer(InvertedFile file, CenteredVector query, IntBinaryOperator assignmentLookup) {
@@ -43,14 +44,24 @@ final class ResidualScorer {
         code = new byte[ResidualCode.MAX_PLANE_COUNT * planes.getWordsPerPlane() * Long.BYTES];
     }
 
-    /** Returns the factor of all margins of the search. */
+    /** Returns the factor of the margins of the search, except that of a head. */
     float getMarginFactor() {
-        return marginFactor;
+        return wideMargins ? WIDE_MARGIN_FACTOR : 1;
+    }
+
+    float getHeadMarginFactor() {
+        return wideMargins ? WIDE_HEAD_MARGIN_FACTOR : 1;
     }
 
     /** For a query that relates to no result. Most results then score just above the last one, where an error loses them. */
     void widenMargins() {
-        marginFactor = WIDE_MARGIN_FACTOR;
+        wideMargins = true;
+    }
+
+    boolean isNovel(Candidate candidate) {
+        return candidate.list.centroidId != InvertedFile.NO_CENTROID
+                && Posting.getCosine(candidate.list.getWeights(candidate.position))
+                        < file.codebook.calibration.getNovelCosine();
     }
 
     /** Replaces the estimate and the bound of each candidate that has residual planes. Their handles must have been read. */
@@ -116,6 +127,6 @@ final class ResidualScorer {
                 + BASE_VARIANCE;
         candidate.estimate = score / Posting.WEIGHT_UNIT;
         candidate.upperBound = candidate.estimate
-                + MARGIN * marginFactor * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
+                + MARGIN * getMarginFactor() * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
     }
 }

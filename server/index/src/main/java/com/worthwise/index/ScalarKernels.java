@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.util.Arrays;
+
 /** The kernels as plain loops, which are usable at every tier of the JIT compiler. */
 final class ScalarKernels implements Kernels {
     /** Returns the part of {@link #computeCodeDistance} for the words from {@code firstWordIndex} on. */
@@ -35,12 +37,12 @@ final class ScalarKernels implements Kernels {
     }
 
     @Override
-    public long estimatePostings(long address, int groupCount, PostingQuery query, long[] estimates) {
+    public void estimatePostings(PostingBatch batch, PostingQuery query) {
         long[] planes = query.words;
         int wordCount = planes.length / COARSE_PLANE_COUNT;
-        long matches = 0;
-        for (int position = 0; position < groupCount * GROUP_SIZE; position++) {
-            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
+        Arrays.fill(batch.matches, 0);
+        for (int position = 0; position < batch.groupCount * GROUP_SIZE; position++) {
+            long start = batch.addresses[position / GROUP_SIZE] + (long) (position % GROUP_SIZE) * Long.BYTES;
             int distance = 0;
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
                 distance += computeWordDistance(
@@ -49,14 +51,13 @@ final class ScalarKernels implements Kernels {
             long weights = NativeMemory.readLong(start + wordCount * CodeList.WORD_STRIDE);
             long signWeight = Posting.getSignWeight(weights);
             long estimate = Posting.getMeanWeight(weights) * query.meanFactor
-                    + Posting.getCentroidWeight(weights) * query.centroidFactor
+                    + Posting.getCentroidWeight(weights) * batch.centroidFactors[position / GROUP_SIZE]
                     + signWeight * (query.signOffset + distance * query.distanceFactor);
-            estimates[position] = estimate;
+            batch.estimates[position] = estimate;
             if (estimate >= query.minEstimate || estimate + signWeight * query.marginFactor >= query.minBound) {
-                matches |= 1L << position;
+                batch.matches[position / Long.SIZE] |= 1L << position;
             }
         }
-        return matches;
     }
 
     private static int computeWordDistance(long word, long[] query, int wordIndex, int wordCount) {

@@ -12,6 +12,7 @@ import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -104,62 +105,69 @@ final class SimdKernels implements Kernels {
     }
 
     @Override
-    public long estimatePostings(long address, int groupCount, PostingQuery query, long[] estimates) {
-        // Two methods, because one would exceed the compiler's inlining limit and allocate its vectors.
-        computePostingDistances(address, groupCount, query.words, estimates);
-        return weighDistances(address, groupCount, query, estimates);
+    public void estimatePostings(PostingBatch batch, PostingQuery query) {
+        // Several methods, because one would exceed the compiler's inlining limit and allocate its vectors.
+        int wordCount = query.words.length / COARSE_PLANE_COUNT;
+        Arrays.fill(batch.estimates, 0, batch.groupCount * GROUP_SIZE, 0);
+        for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+            addWordDistances(batch, query.words, wordIndex);
+        }
+        weighDistances(batch, query);
     }
 
     private static LongVector readWords(long address) {
         return LongVector.fromMemorySegment(LONGS, NativeMemory.ALL, address, ByteOrder.nativeOrder());
     }
 
-    private static void computePostingDistances(long address, int groupCount, long[] query, long[] distances) {
+    /** One word of every group in each pass keeps the query in registers. */
+    private static void addWordDistances(PostingBatch batch, long[] query, int wordIndex) {
         int wordCount = query.length / COARSE_PLANE_COUNT;
-        for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
-            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
-            LongVector sum0 = LongVector.zero(LONGS);
-            LongVector sum1 = sum0;
-            LongVector sum2 = sum0;
-            LongVector sum3 = sum0;
-            for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-                LongVector words = readWords(start + wordIndex * CodeList.WORD_STRIDE);
-                sum0 = sum0.add(words.lanewise(XOR, query[wordIndex]).lanewise(BIT_COUNT));
-                sum1 = sum1.add(
-                        words.lanewise(XOR, query[wordCount + wordIndex]).lanewise(BIT_COUNT));
-                sum2 = sum2.add(
-                        words.lanewise(XOR, query[2 * wordCount + wordIndex]).lanewise(BIT_COUNT));
-                sum3 = sum3.add(
-                        words.lanewise(XOR, query[3 * wordCount + wordIndex]).lanewise(BIT_COUNT));
+        LongVector plane0 = LongVector.broadcast(LONGS, query[wordIndex]);
+        LongVector plane1 = LongVector.broadcast(LONGS, query[wordCount + wordIndex]);
+        LongVector plane2 = LongVector.broadcast(LONGS, query[2 * wordCount + wordIndex]);
+        LongVector plane3 = LongVector.broadcast(LONGS, query[3 * wordCount + wordIndex]);
+        long[] addresses = batch.addresses;
+        long[] distances = batch.estimates;
+        for (int lane = 0; lane < GROUP_SIZE; lane += LONGS.length()) {
+            long offset = wordIndex * CodeList.WORD_STRIDE + (long) lane * Long.BYTES;
+            for (int group = 0, groupCount = batch.groupCount; group < groupCount; group++) {
+                LongVector words = readWords(addresses[group] + offset);
+                LongVector sum = words.lanewise(XOR, plane0).lanewise(BIT_COUNT);
+                sum = sum.add(sum).add(words.lanewise(XOR, plane1).lanewise(BIT_COUNT));
+                sum = sum.add(sum).add(words.lanewise(XOR, plane2).lanewise(BIT_COUNT));
+                sum = sum.add(sum).add(words.lanewise(XOR, plane3).lanewise(BIT_COUNT));
+                sum.add(LongVector.fromArray(LONGS, distances, group * GROUP_SIZE + lane))
+                        .intoArray(distances, group * GROUP_SIZE + lane);
             }
-            sum0.lanewise(LSHL, 3)
-                    .add(sum1.lanewise(LSHL, 2))
-                    .add(sum2.lanewise(LSHL, 1))
-                    .add(sum3)
-                    .intoArray(distances, position);
         }
     }
 
-    /** Replaces each distance in {@code values} by its estimate. */
-    private static long weighDistances(long address, int groupCount, PostingQuery query, long[] values) {
-        int wordCount = query.words.length / COARSE_PLANE_COUNT;
-        long matches = 0;
-        for (int position = 0; position < groupCount * GROUP_SIZE; position += LONGS.length()) {
-            long start = address + (long) Kernels.getWordOffset(position, wordCount + 1) * Long.BYTES;
-            LongVector weights = readWords(start + wordCount * CodeList.WORD_STRIDE);
+    /** Replaces each distance in the estimates of {@code batch} by its estimate. */
+    private static void weighDistances(PostingBatch batch, PostingQuery query) {
+        long weightOffset = query.words.length / COARSE_PLANE_COUNT * CodeList.WORD_STRIDE;
+        LongVector distanceFactor = LongVector.broadcast(LONGS, query.distanceFactor);
+        LongVector signOffset = LongVector.broadcast(LONGS, query.signOffset);
+        LongVector meanFactor = LongVector.broadcast(LONGS, query.meanFactor);
+        LongVector marginFactor = LongVector.broadcast(LONGS, -query.marginFactor);
+        LongVector minBound = LongVector.broadcast(LONGS, query.minBound);
+        LongVector minEstimate = LongVector.broadcast(LONGS, query.minEstimate);
+        long[] values = batch.estimates;
+        Arrays.fill(batch.matches, 0);
+        for (int position = 0, count = batch.groupCount * GROUP_SIZE; position < count; position += LONGS.length()) {
+            int group = position / GROUP_SIZE;
+            LongVector weights = readWords(
+                    batch.addresses[group] + weightOffset + (long) (position & (GROUP_SIZE - 1)) * Long.BYTES);
             LongVector signWeights = weights.lanewise(LSHL, 16).lanewise(ASHR, 48);
             LongVector estimates = LongVector.fromArray(LONGS, values, position)
-                    .mul(query.distanceFactor)
-                    .add(query.signOffset)
+                    .mul(distanceFactor)
+                    .add(signOffset)
                     .mul(signWeights)
-                    .add(weights.lanewise(LSHL, 32).lanewise(ASHR, 48).mul(query.centroidFactor))
-                    .add(weights.lanewise(LSHL, 48).lanewise(ASHR, 48).mul(query.meanFactor));
+                    .add(weights.lanewise(LSHL, 32).lanewise(ASHR, 48).mul(batch.centroidFactors[group]))
+                    .add(weights.lanewise(LSHL, 48).lanewise(ASHR, 48).mul(meanFactor));
             estimates.intoArray(values, position);
-            LongVector thresholds =
-                    signWeights.mul(-query.marginFactor).add(query.minBound).min(query.minEstimate);
-            matches |= estimates.compare(GE, thresholds).toLong() << position;
+            LongVector thresholds = signWeights.mul(marginFactor).add(minBound).min(minEstimate);
+            batch.matches[position >> 6] |= estimates.compare(GE, thresholds).toLong() << position;
         }
-        return matches;
     }
 
     @Override

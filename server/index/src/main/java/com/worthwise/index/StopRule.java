@@ -2,7 +2,7 @@ package com.worthwise.index;
 
 /**
  * Decides which bands one search reads. The density of results in a band falls with its list's rank, with its position
- * in the list, and steeply with the gap between the score that its centroid predicts and the score that a result needs.
+ * in the list, with its cosine to the centroid, and steeply with the gap between the score that its centroid predicts and the score that a result needs.
  * All scores are cosines beside the mean direction.
  */
 final class StopRule {
@@ -26,17 +26,25 @@ final class StopRule {
     private static final double MAX_EASY_CODE_COUNT = 5_000_000;
 
     /** The first budget for {@link #REFERENCE_LIST_COUNT} lists. More lists divide a topic further, and get more. */
-    private static final float REFERENCE_BUDGET = 330;
+    private static final float REFERENCE_BUDGET = 280;
 
     private static final float MIN_BUDGET = 185;
 
     private static final double REFERENCE_LIST_COUNT = 2000;
     private static final double LIST_COUNT_EXPONENT = 0.5;
 
-    private static final float SECONDARY_COST = 4;
-    private static final float REFERENCE_GAP = 0.2f;
+    /** Lists predict the results less well if chunks are far from their centroids, so a lower outlier cosine raises the budget. */
+    private static final float REFERENCE_OUTLIER_COSINE = 0.5f;
+
+    private static final float MIN_OUTLIER_COSINE = 0.2f;
+
+    private static final float SECONDARY_COST = 8;
+    private static final float REFERENCE_COSINE = 0.6f;
+    private static final float REFERENCE_GAP = 0.24f;
+    private static final float GAP_OFFSET = 0.04f;
     private static final float MIN_GAP = 0.02f;
-    private static final double SCORE_EXPONENT = 9;
+
+    private static final double SCORE_EXPONENT = 10;
     private static final float[] BAND_COSTS = new float[CodeList.BAND_COUNT];
 
     static {
@@ -46,8 +54,9 @@ final class StopRule {
     }
 
     private final float bestCentroidScore;
+    private final float minBandCosine;
     private final float maxYield;
-    private final double maxCodeCount;
+    private double maxCodeCount;
     private float budget;
     private float requiredScore = Float.NEGATIVE_INFINITY;
     private float scoreFactor = Float.POSITIVE_INFINITY;
@@ -59,13 +68,16 @@ final class StopRule {
             float meanYield,
             double workspaceShare) {
         double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
-        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * selectivity.budgetFactor;
+        float spreadFactor = REFERENCE_OUTLIER_COSINE
+                / Math.clamp(codebook.calibration.outlierCosine(), MIN_OUTLIER_COSINE, REFERENCE_OUTLIER_COSINE);
+        budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * spreadFactor * selectivity.budgetFactor;
         float ease = Math.min(1, selectivity.easyYield / meanYield);
         maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * (float) StrictMath.pow(ease, EASE_EXPONENT));
         maxCodeCount = selectivity == Selectivity.LOCALIZED
                 ? Double.POSITIVE_INFINITY
                 : MAX_EASY_CODE_COUNT * Math.sqrt(workspaceShare) / StrictMath.pow(ease, 2 * EASE_EXPONENT);
         this.bestCentroidScore = bestCentroidScore;
+        minBandCosine = codebook.calibration.getNovelCosine();
     }
 
     static int computeSampleCount(double workspaceShare) {
@@ -75,6 +87,11 @@ final class StopRule {
     /** {@code yield} is the share of the sample that the scan found last, for each factor of e by which it grew. */
     boolean hasConverged(float yield, int codeCount) {
         return yield <= maxYield || codeCount >= maxCodeCount;
+    }
+
+    /** For a query whose results the lists do not predict, although they are related to it. */
+    void removeCodeLimit() {
+        maxCodeCount = Double.POSITIVE_INFINITY;
     }
 
     boolean isDifficult() {
@@ -98,7 +115,7 @@ final class StopRule {
         float maxCost = budget * scoreFactor / ((float) rank * (secondary ? SECONDARY_COST : 1));
         int band = readCount;
         for (; band < CodeList.BAND_COUNT; band++) {
-            if (computeCost(band, centroidScore * list.getBandCosine(band)) > maxCost) {
+            if (computeCost(band, centroidScore, list.getBandCosine(band)) > maxCost) {
                 break;
             }
         }
@@ -107,11 +124,15 @@ final class StopRule {
 
     /** Returns true if no list from {@code rank} on, with at most {@code centroidScore}, has a band to read. */
     boolean isBeyondBudget(int rank, float centroidScore) {
-        return (float) rank * computeCost(0, Math.max(0, centroidScore)) > budget * scoreFactor;
+        // The logarithm of the cost is concave in the cosine, so its minimum is at one end.
+        float score = Math.max(0, centroidScore);
+        return (float) rank * Math.min(computeCost(0, score, minBandCosine), computeCost(0, score, 1))
+                > budget * scoreFactor;
     }
 
-    private float computeCost(int band, float predictedScore) {
-        float gap = Math.max(MIN_GAP, requiredScore - predictedScore) / REFERENCE_GAP;
-        return BAND_COSTS[band] * gap * gap * gap * gap;
+    private float computeCost(int band, float centroidScore, float cosine) {
+        float gap = Math.max(MIN_GAP, requiredScore + GAP_OFFSET - centroidScore * cosine) / REFERENCE_GAP;
+        float closeness = (1 + cosine) / (1 + REFERENCE_COSINE);
+        return BAND_COSTS[band] * gap * gap * gap * gap * closeness * closeness * closeness;
     }
 }

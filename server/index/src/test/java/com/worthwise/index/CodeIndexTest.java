@@ -251,6 +251,28 @@ class CodeIndexTest {
     }
 
     @Test
+    void topicsThatTheCodebookDoesNotKnowAreFoundWithoutAFullScan() {
+        addEntries(3 * ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+        for (int count = 0; count < 200; count++) {
+            findCandidates(codec.prepareQuery(generator.createTopical(0, 100)), 10, _ -> true);
+        }
+        Supplier<float[]> novel = () -> generator.createTopical(100, 10);
+        addEntries(ENTRY_COUNT / 10, novel);
+        assertThat(index.hasDrifted()).isFalse();
+
+        assertThat(measureRecall(10, novel, _ -> true)).isGreaterThan(0.95);
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            assertThat(findCandidates(codec.prepareQuery(novel.get()), 10, _ -> true)
+                            .scannedCount())
+                    .isLessThan(index.getEntryCount() / 2);
+        }
+        startRebuild();
+        moveEntries(entryId -> entryId % 2 == 0);
+        assertThat(measureRecall(10, novel, _ -> true)).isGreaterThan(0.95);
+    }
+
+    @Test
     void indexThatIsEmptiedDuringARebuildReleasesItsMemory() {
         index.setResidualPlaneCount(2);
         addEntries(10_000, () -> generator.createTopical(0, 50));

@@ -8,7 +8,7 @@ class CodeListTest {
     @Test
     void bandsStayWithinAListThatShrinks() {
         for (int count = 1; count < 100; count++) {
-            CodeList list = new CodeList(1, 0);
+            CodeList list = new CodeList(new ListAllocator(), 1, 0);
             for (int documentId = 1; documentId <= count; documentId++) {
                 list.addPosting(documentId, 0, new long[1], 0);
             }

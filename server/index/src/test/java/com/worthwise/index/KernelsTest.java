@@ -74,23 +74,29 @@ class KernelsTest {
     void postingEstimatesAreIdentical(int wordCount) {
         PostingQuery query = new PostingQuery(random.longs(4L * wordCount).toArray());
         query.meanFactor = random.nextInt();
-        query.centroidFactor = random.nextInt();
         query.signOffset = random.nextInt();
         query.distanceFactor = random.nextInt(1 << 16);
         query.marginFactor = random.nextInt();
         query.minEstimate = 1L << 44;
-        for (int groupCount = 1; groupCount <= 8; groupCount++) {
-            long[] words = random.longs(64L * (wordCount + 1)).toArray();
-            MemorySegment memory =
-                    NativeMemory.allocateBytes((long) words.length * Long.BYTES).copyFrom(MemorySegment.ofArray(words));
-            long groups = memory.address();
-            long[] expected = new long[64];
-            long[] actual = new long[64];
-            assertThat(new SimdKernels().estimatePostings(groups, groupCount, query, actual))
-                    .isEqualTo(new ScalarKernels().estimatePostings(groups, groupCount, query, expected));
-            assertThat(actual).isEqualTo(expected);
-            NativeMemory.freeBytes(memory);
+        long[] words = random.longs(64L * (wordCount + 1)).toArray();
+        MemorySegment memory =
+                NativeMemory.allocateBytes((long) words.length * Long.BYTES).copyFrom(MemorySegment.ofArray(words));
+        PostingBatch expected = new PostingBatch();
+        PostingBatch actual = new PostingBatch();
+        for (int group = 0; group < PostingBatch.MAX_GROUP_COUNT; group++) {
+            long address = memory.address() + random.nextLong(8) * (wordCount + 1) * CodeList.WORD_STRIDE;
+            long centroidFactor = random.nextInt();
+            for (PostingBatch batch : List.of(expected, actual)) {
+                batch.addresses[group] = address;
+                batch.centroidFactors[group] = centroidFactor;
+                batch.groupCount++;
+            }
+            new ScalarKernels().estimatePostings(expected, query);
+            new SimdKernels().estimatePostings(actual, query);
+            assertThat(actual.estimates).isEqualTo(expected.estimates);
+            assertThat(actual.matches).isEqualTo(expected.matches);
         }
+        NativeMemory.freeBytes(memory);
     }
 
     @ParameterizedTest

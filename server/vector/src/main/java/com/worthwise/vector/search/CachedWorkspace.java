@@ -37,7 +37,7 @@ final class CachedWorkspace {
     private static final Duration QUEUE_INTERVAL = Duration.ofMillis(100);
 
     /** Drift renews a codebook only after the entries divided by this were added, which bounds the cost for each. */
-    private static final int DRIFT_DIVISOR = 8;
+    private static final int DRIFT_DIVISOR = 20;
 
     private final SearchContext context;
     private final IndexCache cache;
