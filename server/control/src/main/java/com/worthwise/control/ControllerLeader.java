@@ -286,6 +286,9 @@ final class ControllerLeader {
 
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
+        if (context.refreshSettings()) {
+            registry.readDelays();
+        }
         cluster.controllerGroup()
                 .recordStatus(
                         context.getAddress(),

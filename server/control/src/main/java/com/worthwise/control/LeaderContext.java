@@ -31,11 +31,13 @@ final class LeaderContext {
     /** Replica IDs stay below this, so that JSON numbers represent them exactly. */
     private static final long REPLICA_ID_BOUND = 1L << 53;
 
-    final Settings settings;
     final RaftGroup group;
     final ControllerState state;
     final ControlMetrics metrics;
-    final PlannerLimits limits;
+
+    // A reload replaces these two.
+    Settings settings;
+    PlannerLimits limits;
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
@@ -59,6 +61,17 @@ final class LeaderContext {
         limits = ControlSettings.readLimits(settings);
         random = environment.createRandom();
         lastMonotonicMillis = environment.getClock().getMonotonicMillis();
+    }
+
+    /** Adopts the node's current settings, and returns true if a reload has replaced them. */
+    boolean refreshSettings() {
+        Settings current = environment.getSettings();
+        boolean changed = !current.equals(settings);
+        if (changed) {
+            settings = current;
+            limits = ControlSettings.readLimits(current);
+        }
+        return changed;
     }
 
     String getAddress() {

@@ -44,11 +44,11 @@ final class NodeRegistry {
     private static final int MAX_DRAINED_RECORDS = 1000;
 
     private final LeaderContext context;
-    private final long repairDelayMillis;
-    private final long balanceDelayMillis;
+    private long repairDelayMillis;
+    private long balanceDelayMillis;
     private final long loadWindowMillis;
     private final SlowNodeDetector slowNodeDetector;
-    private final DomainOutageDetector outageDetector;
+    private DomainOutageDetector outageDetector;
     private final NavigableMap<String, TrackedNode> nodesByAddress = new TreeMap<>();
     private final Map<String, TrackedNode> nodesByName = new HashMap<>();
     private final Set<String> downAddresses = new HashSet<>();
@@ -56,19 +56,24 @@ final class NodeRegistry {
 
     NodeRegistry(LeaderContext context) {
         this.context = context;
-        repairDelayMillis = context.settings.get(ControlSettings.REPAIR_DELAY).toMillis();
-        balanceDelayMillis = context.settings.get(ControlSettings.BALANCE_DELAY).toMillis();
         loadWindowMillis = context.settings.get(ControlSettings.LOAD_WINDOW).toMillis();
         slowNodeDetector = new SlowNodeDetector(SLOW_WINDOW_COUNT * loadWindowMillis);
-        outageDetector = new DomainOutageDetector(
-                context.limits.failureTimeoutMillis(),
-                repairDelayMillis,
-                context.settings.get(ControlSettings.REPAIR_DOMAIN_DELAY).toMillis());
+        readDelays();
         for (NodeRecord record : context.state.getNodes()) {
             if (!record.getDrained()) {
                 addNode(new TrackedNode(record.getNode()));
             }
         }
+    }
+
+    /** Reads the reloadable delays from the settings. */
+    void readDelays() {
+        repairDelayMillis = context.settings.get(ControlSettings.REPAIR_DELAY).toMillis();
+        balanceDelayMillis = context.settings.get(ControlSettings.BALANCE_DELAY).toMillis();
+        outageDetector = new DomainOutageDetector(
+                context.limits.failureTimeoutMillis(),
+                repairDelayMillis,
+                context.settings.get(ControlSettings.REPAIR_DOMAIN_DELAY).toMillis());
     }
 
     /**

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * A client of the OpenAI embeddings protocol, which vLLM, Text Embeddings Inference and Ollama also serve. The factory
@@ -43,7 +43,7 @@ public final class OpenAiEmbedder implements Embedder {
     private final EmbedderMetrics metrics;
     private final EmbeddingRequestEncoder requestEncoder;
     private final String requestUri;
-    private final @Nullable String apiKey;
+    private final Supplier<String> apiKey;
     private final String apiKeyHeader;
     private final Duration timeout;
     private final String model;
@@ -66,7 +66,7 @@ public final class OpenAiEmbedder implements Embedder {
         URI endpoint = URI.create(url);
         this.requestUri = endpoint.getRawPath() + (endpoint.getRawQuery() == null ? "" : "?" + endpoint.getRawQuery());
         this.apiKeyHeader = settings.get(EmbedderSettings.API_KEY_HEADER);
-        this.apiKey = readApiKey(settings.get(EmbedderSettings.API_KEY_FILE));
+        this.apiKey = environment.registerLoader(current -> readApiKey(current.get(EmbedderSettings.API_KEY_FILE)));
         this.timeout = settings.get(timeout);
         this.model = settings.get(EmbedderSettings.MODEL);
         this.dimensions = settings.get(EmbedderSettings.DIMENSIONS);
@@ -131,8 +131,9 @@ public final class OpenAiEmbedder implements Embedder {
         if (!checkInputs.isEmpty()) {
             headers.addInt(CHECK_INPUTS_HEADER, checkInputs.size());
         }
-        if (apiKey != null) {
-            headers.add(apiKeyHeader, apiKeyHeader.equals("authorization") ? "Bearer " + apiKey : apiKey);
+        String key = apiKey.get();
+        if (!key.isEmpty()) {
+            headers.add(apiKeyHeader, apiKeyHeader.equals("authorization") ? "Bearer " + key : key);
         }
         HttpRequest request = new HttpRequest("POST", requestUri, headers, requestEncoder.encodeRequest(inputs));
         long startNanos = clock.getMonotonicNanos();
@@ -206,9 +207,10 @@ public final class OpenAiEmbedder implements Embedder {
         return EmbeddingResponseDecoder.decodeResponse(response.body(), inputCount, dimensions);
     }
 
-    private static @Nullable String readApiKey(String keyFile) {
+    /** Returns an empty key if {@code keyFile} is empty. */
+    private static String readApiKey(String keyFile) {
         if (keyFile.isEmpty()) {
-            return null;
+            return "";
         }
         String description = EmbedderSettings.API_KEY_FILE.key() + "=" + keyFile;
         try {

@@ -6,7 +6,6 @@ import com.worthwise.control.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;
-import com.worthwise.runtime.NativeFunctions;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessHalt;
 import com.worthwise.runtime.ProcessResources;
@@ -22,8 +21,6 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.LocalDisk;
 import com.worthwise.vector.VectorStoreFactory;
 import java.io.IOException;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileLock;
@@ -35,7 +32,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -49,20 +46,16 @@ public final class NodeProcess {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
     private static final long STOP_TIMEOUT_SECONDS = 20;
 
-    private static final int SIGHUP = 1;
-    private static final long SIG_IGN = 1;
-
     private NodeProcess() {}
 
     /**
-     * Starts the node and never returns. SIGTERM or SIGINT stops the node gracefully and ends the process.
+     * Starts the node and never returns. SIGTERM or SIGINT stops the node gracefully and ends the process. SIGHUP
+     * reloads the settings from {@code settingsSource}.
      *
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
-    public static void runNode(NodeOptions options) {
-        // By default the JVM exits on SIGHUP, and the exit code 0 of a graceful stop would keep systemd from restarting
-        // it.
-        ignoreSignal(SIGHUP);
+    public static void runNode(NodeOptions options, Callable<Settings> settingsSource) {
+        SettingsReloader reloader = new SettingsReloader(options.settings(), settingsSource);
         SystemCalls.checkRequiredCalls();
         checkTemporaryDirectory();
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
@@ -131,18 +124,9 @@ public final class NodeProcess {
 
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, server), "shutdown"));
         try {
-            new CompletableFuture<>().join();
+            reloader.serveReloads(environment);
         } finally {
             Reference.reachabilityFence(directoryLock);
-        }
-    }
-
-    private static void ignoreSignal(int signalNumber) {
-        MethodHandle signal = NativeFunctions.linkFunction("signal", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG);
-        try {
-            Objects.requireNonNull(signal).invokeExact(signalNumber, SIG_IGN);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot ignore signalNumber=" + signalNumber, e);
         }
     }
 

@@ -33,5 +33,23 @@ public final class NodeSettings {
             .sorted(Comparator.comparing(Setting::key))
             .toList();
 
+    /** Those that SIGHUP applies to a running node. */
+    public static final List<Setting<?>> RELOADABLE = List.of(
+            RuntimeSettings.TLS_CERTIFICATE_FILE,
+            RuntimeSettings.TLS_KEY_FILE,
+            RuntimeSettings.TLS_CA_FILE,
+            EmbedderSettings.API_KEY_FILE,
+            ControlSettings.REPAIR_DELAY,
+            ControlSettings.REPAIR_DOMAIN_DELAY,
+            ControlSettings.BALANCE_DELAY,
+            ControlSettings.STALL_TIMEOUT,
+            ControlSettings.MAX_COPIES_PER_NODE,
+            ControlSettings.MIN_FREE_DISK,
+            ControlSettings.MAX_SHARD_CHUNKS,
+            ControlSettings.MAX_SHARD_BUSY_PERCENT,
+            ControlSettings.MAX_PARTITION_BYTES,
+            ControlSettings.MAX_PARTITION_WRITES_PER_SECOND,
+            ControlSettings.HOT_WORKSPACE_WRITES_PER_SECOND);
+
     private NodeSettings() {}
 }

@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** The meters of the process, its disk and its certificate. */
 final class ProcessMetrics {
@@ -23,8 +24,8 @@ final class ProcessMetrics {
         Gauge.builder("worthwise.node.ready", () -> node.areReplicasReady() ? 1 : 0)
                 .description("1 while /readyz/replicas answers 200")
                 .register(registry);
-        double expirySeconds = readCertificateExpirySeconds(environment.getSettings());
-        Gauge.builder("worthwise.tls.certificate.expiry", () -> expirySeconds)
+        Supplier<Number> expirySeconds = environment.registerLoader(ProcessMetrics::readCertificateExpirySeconds);
+        Gauge.builder("worthwise.tls.certificate.expiry", expirySeconds)
                 .description("Unix time at which the loaded certificate or one of its issuers expires; NaN without TLS")
                 .baseUnit("seconds")
                 .register(registry);

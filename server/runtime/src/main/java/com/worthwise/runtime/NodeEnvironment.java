@@ -9,6 +9,8 @@ import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.URI;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,12 @@ public interface NodeEnvironment {
     /** The default never withholds memory. */
     default MemoryGovernor getMemoryGovernor() {
         return new MemoryGovernor(getMemoryPlan());
+    }
+
+    /** Returns a supplier of the result of {@code loader}, which runs now and at each reload. Register it once for a process. */
+    default <T> Supplier<T> registerLoader(Function<Settings, T> loader) {
+        T value = loader.apply(getSettings());
+        return () -> value;
     }
 
     Clock getClock();

@@ -12,6 +12,7 @@ import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.relay.RelayingTransport;
 import com.worthwise.runtime.rpc.NettyTransport;
 import com.worthwise.runtime.server.NodeServer;
+import com.worthwise.runtime.settings.ReloadableSettings;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -27,6 +28,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -47,12 +50,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final String address;
     private final MemoryPlan memoryPlan;
     private final MemoryGovernor memoryGovernor;
-    private final Settings settings;
+    private final ReloadableSettings reloadableSettings;
     private final Clock clock = new SystemClock();
     private final SecureRandom seedSource = new SecureRandom();
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final NetworkThreads networkThreads;
-    private final @Nullable SslContext serverTls;
+    private final @Nullable Supplier<SslContext> serverTls;
     private final NettyTransport transport;
     private final RelayingTransport relayingTransport;
     private final Disk disk;
@@ -80,11 +83,16 @@ public final class ProcessEnvironment implements NodeEnvironment {
         memoryGovernor = new MemoryGovernor(memoryPlan);
         Gauge.builder("worthwise.memory.withheld.bytes", memoryGovernor::getWithheldBytes)
                 .register(meterRegistry);
-        settings = memoryPlan.resolveSettings();
+        Settings settings = memoryPlan.resolveSettings();
+        reloadableSettings = new ReloadableSettings(settings);
         networkThreads = createNetworkThreads(settings);
-        serverTls = TlsContexts.createNodeServerContext(settings);
-        transport =
-                new NettyTransport(address, networkThreads, nodeSecret, TlsContexts.createNodeClientContext(settings));
+        boolean usesTls = TlsContexts.isTlsEnabled(settings);
+        serverTls = usesTls ? reloadableSettings.registerLoader(TlsContexts::createNodeServerContext) : null;
+        transport = new NettyTransport(
+                address,
+                networkThreads,
+                nodeSecret,
+                usesTls ? reloadableSettings.registerLoader(TlsContexts::createNodeClientContext) : null);
         transport.registerMeters(meterRegistry);
         relayingTransport = new RelayingTransport(address, transport);
         this.disk = disk;
@@ -94,7 +102,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     public NodeServer startServer(InetSocketAddress listenAddress, HttpHandler handler) {
         boolean loopback =
                 !listenAddress.isUnresolved() && listenAddress.getAddress().isLoopbackAddress();
-        if (serverTls == null && !loopback && !settings.get(RuntimeSettings.ALLOW_PLAINTEXT)) {
+        if (serverTls == null && !loopback && !getSettings().get(RuntimeSettings.ALLOW_PLAINTEXT)) {
             throw new IllegalArgumentException("listening on " + listenAddress.getHostString()
                     + " without TLS exposes keys and page text: set " + RuntimeSettings.TLS_CERTIFICATE_FILE.key()
                     + ", or set " + RuntimeSettings.ALLOW_PLAINTEXT.key() + "=true");
@@ -109,7 +117,17 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
     @Override
     public Settings getSettings() {
-        return settings;
+        return reloadableSettings.getSettings();
+    }
+
+    @Override
+    public <T> Supplier<T> registerLoader(Function<Settings, T> loader) {
+        return reloadableSettings.registerLoader(loader);
+    }
+
+    /** See {@link ReloadableSettings#replaceSettings}. */
+    public void replaceSettings(Settings settings) {
+        reloadableSettings.replaceSettings(settings);
     }
 
     @Override
@@ -238,7 +256,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     }
 
     private HttpClient createEmbedderClient(URI origin, EventLoopGroup group) {
-        String caFile = settings.get(RuntimeSettings.EMBEDDER_CA_FILE);
+        String caFile = getSettings().get(RuntimeSettings.EMBEDDER_CA_FILE);
         return new NettyHttpClient(
                 origin,
                 networkThreads,

@@ -3,10 +3,17 @@ package com.worthwise.runtime.network;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +27,52 @@ public final class TlsContexts {
                 || !settings.get(RuntimeSettings.TLS_CA_FILE).isEmpty();
     }
 
-    /** Returns the context of a node's listener, or null if TLS is off. */
-    public static @Nullable SslContext createNodeServerContext(Settings settings) {
-        if (!isTlsEnabled(settings)) {
-            return null;
-        }
+    /** Returns the context of a node's listener. */
+    public static SslContext createNodeServerContext(Settings settings) {
         Path certificateFile = getRequiredFile(settings, RuntimeSettings.TLS_CERTIFICATE_FILE);
         Path keyFile = getRequiredFile(settings, RuntimeSettings.TLS_KEY_FILE);
         return buildContext(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()));
     }
 
-    /** Returns the context for connections to other nodes, or null if TLS is off. */
-    public static @Nullable SslContext createNodeClientContext(Settings settings) {
-        return isTlsEnabled(settings)
-                ? createClientContext(getRequiredFile(settings, RuntimeSettings.TLS_CA_FILE))
-                : null;
+    /** Returns the context for connections to other nodes. */
+    public static SslContext createNodeClientContext(Settings settings) {
+        return createClientContext(getRequiredFile(settings, RuntimeSettings.TLS_CA_FILE));
+    }
+
+    /** Throws {@link IllegalArgumentException} unless a peer with the same authority could connect to this node as {@code host}. */
+    public static void checkHandshake(Settings settings, String host) {
+        SslHandler client = createNodeClientContext(settings).newHandler(ByteBufAllocator.DEFAULT, host, 0);
+        EmbeddedChannel serverChannel =
+                new EmbeddedChannel(createNodeServerContext(settings).newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel clientChannel = new EmbeddedChannel(client);
+        try {
+            while (!clientChannel.outboundMessages().isEmpty()) {
+                forwardMessages(clientChannel, serverChannel);
+                forwardMessages(serverChannel, clientChannel);
+            }
+            if (!client.handshakeFuture().isSuccess()) {
+                throw new IllegalArgumentException(
+                        "the TLS handshake with this node's own certificate did not complete");
+            }
+        } catch (DecoderException e) {
+            throw new IllegalArgumentException(
+                    "peers would reject the certificate or key for host=" + host + ": "
+                            + Stream.iterate((Throwable) e, Objects::nonNull, Throwable::getCause)
+                                    .toList()
+                                    .getLast(),
+                    e);
+        } finally {
+            for (EmbeddedChannel channel : List.of(clientChannel, serverChannel)) {
+                channel.pipeline().close();
+                channel.releaseOutbound();
+            }
+        }
+    }
+
+    private static void forwardMessages(EmbeddedChannel sender, EmbeddedChannel receiver) {
+        for (Object message = sender.readOutbound(); message != null; message = sender.readOutbound()) {
+            receiver.writeInbound(message);
+        }
     }
 
     /** Returns a context that trusts {@code caFile}, or the trust store of the JDK if it is null. */

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ public final class NettyTransport implements Transport {
     private final NetworkThreads threads;
     private final LocalSearchCalls localSearchCalls;
     private final ClusterSecret secret;
-    private final @Nullable SslContext clientTls;
+    private final @Nullable Supplier<SslContext> clientTls;
     private final HandlerRegistry handlers = new HandlerRegistry();
     private final TimelineFilter timelineFilter = new TimelineFilter();
     private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
@@ -63,7 +64,7 @@ public final class NettyTransport implements Transport {
 
     /** {@code clientTls} is null without TLS. */
     public NettyTransport(
-            String ownAddress, NetworkThreads threads, ClusterSecret secret, @Nullable SslContext clientTls) {
+            String ownAddress, NetworkThreads threads, ClusterSecret secret, @Nullable Supplier<SslContext> clientTls) {
         this.ownAddress = ownAddress;
         this.threads = threads;
         localSearchCalls = new LocalSearchCalls(threads.getSearchGroup());
@@ -200,7 +201,7 @@ public final class NettyTransport implements Transport {
                 channel.pipeline().addLast(meters.createPeerHandler(address));
                 if (clientTls != null) {
                     channel.pipeline()
-                            .addLast(clientTls.newHandler(channel.alloc(), peer.getHostString(), peer.getPort()));
+                            .addLast(clientTls.get().newHandler(channel.alloc(), peer.getHostString(), peer.getPort()));
                 }
                 channel.pipeline()
                         .addLast(

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections and tells the protocols apart by the first byte, which is zero for RPC alone. */
@@ -38,7 +39,7 @@ public final class NodeServer implements AutoCloseable {
     public NodeServer(
             InetSocketAddress address,
             NetworkThreads threads,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             HttpHandler handler,
             @Nullable NettyTransport transport) {
         this.httpConnections = new HttpServerConnections(handler, transport == null ? null : threads.getSearchGroup());
@@ -48,7 +49,7 @@ public final class NodeServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                            channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
                         }
                         channel.pipeline().addLast(new ProtocolSelector(channel));
                     }

@@ -92,11 +92,11 @@ final class InvalidCertificateTest {
                     "self:1",
                     threads,
                     ClusterSecret.loadOrCreate(directory.resolve("secret")),
-                    TlsContexts.createNodeClientContext(settings));
+                    () -> TlsContexts.createNodeClientContext(settings));
             try (NodeServer server = new NodeServer(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     threads,
-                    TlsContexts.createNodeServerContext(settings),
+                    () -> TlsContexts.createNodeServerContext(settings),
                     _ -> new CompletableFuture<>(),
                     transport)) {
                 assertThatThrownBy(transport.call(

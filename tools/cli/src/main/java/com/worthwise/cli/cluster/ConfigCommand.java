@@ -27,6 +27,9 @@ public final class ConfigCommand extends PrintingCommand {
             So does a value in quotes or with a trailing comment: put a backslash before a quote or `#` that belongs to a value.
             A relative path is relative to the file's directory. Use the same file on every node.
 
+            SIGHUP applies the settings that are marked as reloadable, and reads their files again. After any error it changes nothing,
+            logs the cause, and sets `worthwise_reload_failed`. Signal every node, because the controller uses its leader's settings.
+
             ```properties
             # /etc/worthwise/worthwise.properties
             security.secret_file = cluster.secret
@@ -69,10 +72,13 @@ public final class ConfigCommand extends PrintingCommand {
                 previousSection = section;
             }
             String defaultValue = setting.defaultValue().isEmpty() ? "none" : "`" + setting.defaultValue() + "`";
-            page.append(
-                    Stream.of("`" + setting.key() + "`", defaultValue, setting.acceptedValues(), setting.description())
-                            .map(cell -> cell.replace("|", "\\|"))
-                            .collect(Collectors.joining(" | ", "| ", " |\n")));
+            page.append(Stream.of(
+                            "`" + setting.key() + "`",
+                            defaultValue,
+                            setting.acceptedValues(),
+                            setting.description() + (NodeSettings.RELOADABLE.contains(setting) ? " Reloadable." : ""))
+                    .map(cell -> cell.replace("|", "\\|"))
+                    .collect(Collectors.joining(" | ", "| ", " |\n")));
         }
         return page.toString().stripTrailing();
     }

@@ -12,6 +12,7 @@ import com.worthwise.runtime.rpc.NettyTransport;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.settings.Settings;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,8 +60,8 @@ final class NodeCallOptions {
         ClusterSecret secret =
                 NodeProcess.loadSecret(settings).deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         try (NetworkThreads threads = new NetworkThreads(1)) {
-            NettyTransport transport =
-                    new NettyTransport("operator", threads, secret, TlsContexts.createNodeClientContext(settings));
+            SslContext tls = TlsContexts.isTlsEnabled(settings) ? TlsContexts.createNodeClientContext(settings) : null;
+            NettyTransport transport = new NettyTransport("operator", threads, secret, tls == null ? null : () -> tls);
             return transport.call(address, method, request, TIMEOUT).get();
         } catch (ExecutionException e) {
             throw RpcException.fromFailure(Objects.requireNonNullElse(e.getCause(), e));

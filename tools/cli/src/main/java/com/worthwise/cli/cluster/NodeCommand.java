@@ -75,16 +75,18 @@ public final class NodeCommand implements Callable<Integer> {
         List<Role> nodeRoles = ClusterSpec.parseRoles(roles).stream()
                 .map(role -> Role.valueOf(role.toUpperCase(Locale.ROOT)))
                 .toList();
-        NodeProcess.runNode(new NodeOptions(
-                Objects.requireNonNullElse(name, advertised),
-                nodeRoles,
-                dataDirectory.toAbsolutePath(),
-                historyDirectory,
-                listenAddress,
-                advertised,
-                seedAddresses,
-                failureDomain,
-                new Settings(settings)));
+        NodeProcess.runNode(
+                new NodeOptions(
+                        Objects.requireNonNullElse(name, advertised),
+                        nodeRoles,
+                        dataDirectory.toAbsolutePath(),
+                        historyDirectory,
+                        listenAddress,
+                        advertised,
+                        seedAddresses,
+                        failureDomain,
+                        new Settings(settings)),
+                () -> new Settings(settingOptions.loadSettings()));
         return 0;
     }
 }
