@@ -55,7 +55,7 @@ final class ClusterRestore {
         cluster.startPhase("reading the manifest", 0, 0);
         return readState()
                 .thenCompose(partitions -> request.getTakeOver() && !takeOver.hasTakenOver(newest)
-                        ? stopFormerCluster(partitions).thenCompose(_ -> readState())
+                        ? stopFormerCluster(partitions).thenCompose(_ -> readStateAfterClaim())
                         : CompletableFuture.completedFuture(partitions))
                 .thenCompose(partitions -> {
                     finishedEarlier = partitions.stream().allMatch(ClusterRestore::isFinished);
@@ -92,6 +92,14 @@ final class ClusterRestore {
                 .thenAccept(manifest -> newest = manifest)
                 .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
                 .thenCompose(partitions -> selectPoint(partitions).thenApply(_ -> partitions));
+    }
+
+    private CompletableFuture<List<RestoreStepResponse>> readStateAfterClaim() {
+        return readState().exceptionally(failure -> {
+            throw Tasks.createRejection(Tasks.describeFailure(failure)
+                    + ". The former cluster has stopped, with all of its data. To return to it, run `worthwise recover"
+                    + " --adopt-node NODE --accept-data-loss` at its log node NODE");
+        });
     }
 
     /** The former cluster serves during the steps that can fail or take long without changing a document here. */

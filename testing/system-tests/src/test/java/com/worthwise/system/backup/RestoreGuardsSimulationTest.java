@@ -58,6 +58,21 @@ class RestoreGuardsSimulationTest {
         assertThat(drill.getStatus().state()).isEqualTo("running");
     }
 
+    @Test
+    void refusesATakeOverFromADrillThatLacksTheFormerClustersLastWrites() {
+        BackupCluster source = startSource();
+        BackupCluster drill = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        drill.restoreBackup(DRILL);
+        source.requireSuccess("PATCH", "/v1/workspaces/notes/documents/page-0", Map.of("title", "in no restore point"));
+        drill.runAlongside(source);
+
+        assertThat(drill.requireOutcome("failed", "restores", TAKE_OVER)).contains("later writes", "has stopped");
+
+        BackupCluster target = new BackupCluster(3, "all=1", bucket, "backup.url", URL);
+        target.restoreBackup(TAKE_OVER);
+        assertThat(target.listRecords("notes").getFirst().path("title").asText()).isEqualTo("in no restore point");
+    }
+
     private BackupCluster startSource() {
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
         source.putPages("notes", 1);
