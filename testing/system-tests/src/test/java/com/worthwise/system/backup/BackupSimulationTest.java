@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.simulator.SimulatedObjectStore;
@@ -265,14 +266,14 @@ class BackupSimulationTest {
         BackupCluster source = startSource();
         List<JsonNode> records = removeVersions(source.listRecords("notes"));
         RestoreRequest restore = RestoreRequest.ofWorkspace(URL, source.flushBackup(), "notes", null, true);
-        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
+        dropRestoredDocuments(source);
         String operationId = source.startOperation("restores", restore);
         source.waitForOperation(operationId, operation -> operation.detail().equals("writing the documents"));
         source.cluster.listNodes("log").forEach(source.cluster::killNode);
         // The restore resumes by itself, and fails for want of its objects.
         Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
         bucket.getObjects().keySet().removeAll(objects.keySet());
-        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.cluster.getSimulation().getNetwork().removeInterceptor();
         source.cluster.listNodes("log").forEach(source.cluster::startNode);
         assertThat(source.waitForOperation(operationId, _ -> false)
                         .orElseThrow()
@@ -310,7 +311,7 @@ class BackupSimulationTest {
     void resumesTheRestoreOfAWorkspaceAfterEveryNodeHasRestartedAndStaysReady() {
         BackupCluster source = startSource();
         List<JsonNode> records = removeVersions(source.listRecords("notes"));
-        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
+        dropRestoredDocuments(source);
         String operationId =
                 source.startOperation("restores", RestoreRequest.ofWorkspace(URL, null, "notes", null, true));
         List<String> names = source.cluster.listNodes("log");
@@ -322,7 +323,7 @@ class BackupSimulationTest {
                 .isTrue();
 
         names.forEach(source.cluster::killNode);
-        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.cluster.getSimulation().getNetwork().removeInterceptor();
         names.forEach(source.cluster::startNode);
 
         assertThat(source.requireRestored(operationId)).contains("Documents: 10");
@@ -377,6 +378,16 @@ class BackupSimulationTest {
 
         source.verifyStores();
         assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount).isPositive();
+    }
+
+    /** Keeps the restore of a workspace in the phase that writes its documents. */
+    private static void dropRestoredDocuments(BackupCluster source) {
+        source.cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof FencedWriteRequest request
+                    && request.getWrite().getOperations(0).hasRestore())) {
+                deliver.accept(message.payload());
+            }
+        });
     }
 
     private BackupCluster startSource() {

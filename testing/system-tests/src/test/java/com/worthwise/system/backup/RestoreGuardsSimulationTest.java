@@ -70,7 +70,8 @@ class RestoreGuardsSimulationTest {
 
         BackupCluster target = new BackupCluster(3, "all=1", bucket, "backup.url", URL);
         target.restoreBackup(TAKE_OVER);
-        assertThat(target.listRecords("notes").getFirst().path("title").asText()).isEqualTo("in no restore point");
+        assertThat(target.listRecords("notes").getFirst().path("title").asText())
+                .isEqualTo("in no restore point");
     }
 
     private BackupCluster startSource() {
