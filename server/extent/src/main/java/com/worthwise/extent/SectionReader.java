@@ -11,7 +11,7 @@ public final class SectionReader implements AutoCloseable {
     private final double logRate;
     private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
     private final List<BlockRead> pendingReads = new ArrayList<>();
-    private final ReadBuffers.Allocator buffers;
+    private final ReadBuffers.Allocator buffers; private long uncachedBytes;
 
     /** {@code logRate} is a result of {@link SectionCache#recordSearch}. */
     public SectionReader(SegmentContext context, double logRate) {
@@ -26,7 +26,7 @@ public final class SectionReader implements AutoCloseable {
         if (cached != null) {
             return cached;
         }
-        pendingReads.add(new BlockRead(section, buffers));
+        uncachedBytes += section.sizeBytes(); pendingReads.add(new BlockRead(section, buffers));
         return pendingReads.getLast().getBytes();
     }
 
@@ -39,7 +39,10 @@ public final class SectionReader implements AutoCloseable {
         return cached.bytes;
     }
 
-    /** Reads the requested sections that are not cached in one batch, and offers them to the cache. */
+    /** Returns the heap that the requested sections take. */
+public long getUncachedBytes() { return uncachedBytes; }
+
+/** Reads the requested sections that are not cached in one batch, and offers them to the cache. */
     public void readRequestedSections() {
         context.readBlocks(pendingReads);
         for (BlockRead read : pendingReads) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader whose payload is the digest of a chunk's terms, for verification. */
 final class DigestReader extends PageReader {
-    private static final int MAX_SHARED_RUN_COUNT = 16;
+    private static final int MAX_SHARED_RUN_COUNT = 64;
 
     private final SharedDigests sharedDigests;
     private @Nullable RunLocation digestedRun;

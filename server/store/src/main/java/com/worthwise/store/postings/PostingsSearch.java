@@ -23,7 +23,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     /** A single page serves only some searches of its workspace, so the cache counts a quarter of their rate. */
     private static final double PAGE_LOG_RATE_OFFSET = -2;
 
-    /** Bounds the document pages in memory. */
+    
     private static final int MAX_SELECTION_COUNT = 256;
 
     private final PostingsContext context;
@@ -104,7 +104,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     @Override
     public BitSet selectChunks(long[] chunks) {
         BitSet selected = new BitSet();
-        for (int start = 0; start < chunks.length && !mustStop(); start += MAX_SELECTION_COUNT) {
+        for (int start = 0; start < chunks.length && !mustStop(); ) {
             int[] ordinals = new int[Math.min(MAX_SELECTION_COUNT, chunks.length - start)];
             List<PostingsSource> chunkSources = new ArrayList<>(ordinals.length);
             for (int index = 0; index < ordinals.length; index++) {
@@ -112,14 +112,13 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
                 ordinals[index] = chunkSources.getLast().toOrdinal((int) chunks[start + index]);
             }
             List<Candidate.@Nullable Builder> candidates = selector.selectChunks(chunkSources, ordinals);
-            for (int index = 0; index < ordinals.length; index++) {
-                Candidate.Builder candidate = candidates.get(index);
+            for (int index = 0; index < candidates.size(); index++) { Candidate.Builder candidate = candidates.get(index);
                 if (candidate != null) {
                     candidatesByChunk.put(chunks[start + index], candidate);
                     selected.set(start + index);
                 }
             }
-            examinedCount += ordinals.length;
+            examinedCount += candidates.size(); start += candidates.size();
         }
         return selected;
     }

@@ -26,6 +26,9 @@ sealed interface PostingsSource permits BufferSource, RunSource {
 
     default void releasePages() {}
 
+/** Returns the most that {@link #requestPage} reads for the pages from {@code firstIndex} through {@code lastIndex}. */
+default long getUnreadBytes(int firstIndex, int lastIndex) { return 0; }
+
     DocumentPage getPage(int pageIndex);
 
     /** Returns the postings, without {@code endedChunks} if those are known. The source must have chunks. */

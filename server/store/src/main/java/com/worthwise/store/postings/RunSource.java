@@ -92,7 +92,9 @@ final class RunSource implements PostingsSource {
     }
 
     @Override
-    public DocumentPage getPage(int pageIndex) {
+public long getUnreadBytes(int firstIndex, int lastIndex) { return allPages == null ? location.getPage(lastIndex).getRunOffset() - location.getPage(firstIndex).entry().offset() : 0; }
+
+@Override public DocumentPage getPage(int pageIndex) {
         DocumentPage page = pages.get(pageIndex);
         if (page == null) {
             PageExtent extent = location.getPage(pageIndex);
