@@ -11,6 +11,15 @@ final class MergePolicy {
     /** A merge must multiply the size of its largest input by this, which bounds how often an item is rewritten. */
     private static final int MIN_GROWTH_FACTOR = 5;
 
+    /** A level is merged with all newer segments once it is less than this much larger than them: see journal/merge-levels.md. */
+    private static final double LEVEL_RATIO = 1.2;
+
+    /** Few workspaces have an extent in a segment below this share of the replica, so merging it early would spare few reads. */
+    private static final double MIN_LEVEL_SHARE = 1.0 / 512;
+
+    /** Segments that end fewer items for each of their own come from imports, and mostly hold different workspaces. */
+    private static final double MIN_EDITED_SHARE = 0.25;
+
     private static final long MIN_EFFECTIVE_BYTES = 64 << 10;
     private static final double MAX_GARBAGE_SHARE = 0.3;
     private static final double MAX_NODE_GARBAGE_SHARE = 0.12;
@@ -37,6 +46,30 @@ final class MergePolicy {
             }
         }
         return List.of();
+    }
+
+    /**
+     * Returns the newest segments, if edits have made them a level, or else an empty list. Levels about double in size from one to the next
+     * older, so a workspace has few extents. The oldest segment is left to a collection.
+     */
+    static List<Segment> selectLevel(List<Segment> segments, Collection<Segment> busySegments) {
+        long replicaBytes = segments.stream().mapToLong(Segment::getSizeBytes).sum();
+        long newerBytes = 0;
+        long itemCount = 0;
+        long removedCount = 0;
+        int selectedEnd = 0;
+        for (int index = 0; index < segments.size() - 1 && !busySegments.contains(segments.get(index)); index++) {
+            Segment segment = segments.get(index);
+            itemCount += segment.getItemCount();
+            removedCount += segment.descriptor.getRemovedCount();
+            if (LEVEL_RATIO * (double) newerBytes > (double) segment.getSizeBytes()
+                    && (double) (newerBytes + segment.getSizeBytes()) >= MIN_LEVEL_SHARE * (double) replicaBytes
+                    && (double) removedCount >= MIN_EDITED_SHARE * (double) itemCount) {
+                selectedEnd = index + 1;
+            }
+            newerBytes += segment.getSizeBytes();
+        }
+        return segments.subList(0, selectedEnd);
     }
 
     /** Returns true if merging all {@code segments} is due, given {@code bufferedRemovalCount} more ended items. */

@@ -56,9 +56,9 @@ final class MergeScheduler {
                 context.collectionPermit.release();
             }
         }
-        List<Segment> similarSegments = selectSimilarSegments();
-        if (!similarSegments.isEmpty()) {
-            tryMerge(similarSegments);
+        List<Segment> selected = selectSegments();
+        if (!selected.isEmpty()) {
+            tryMerge(selected);
         }
     }
 
@@ -95,8 +95,10 @@ final class MergeScheduler {
         notifyAll();
     }
 
-    private synchronized List<Segment> selectSimilarSegments() {
-        return MergePolicy.selectSimilarSegments(layers.getSegments(), busySegments);
+    private synchronized List<Segment> selectSegments() {
+        List<Segment> segments = layers.getSegments();
+        List<Segment> similarSegments = MergePolicy.selectSimilarSegments(segments, busySegments);
+        return similarSegments.isEmpty() ? MergePolicy.selectLevel(segments, busySegments) : similarSegments;
     }
 
     private long estimateOutputBytes(List<Segment> segments) {

@@ -11,7 +11,8 @@ public final class SectionReader implements AutoCloseable {
     private final double logRate;
     private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
     private final List<BlockRead> pendingReads = new ArrayList<>();
-    private final ReadBuffers.Allocator buffers; private long uncachedBytes;
+    private final ReadBuffers.Allocator buffers;
+    private long uncachedBytes;
 
     /** {@code logRate} is a result of {@link SectionCache#recordSearch}. */
     public SectionReader(SegmentContext context, double logRate) {
@@ -26,7 +27,8 @@ public final class SectionReader implements AutoCloseable {
         if (cached != null) {
             return cached;
         }
-        uncachedBytes += section.sizeBytes(); pendingReads.add(new BlockRead(section, buffers));
+        uncachedBytes += section.sizeBytes();
+        pendingReads.add(new BlockRead(section, buffers));
         return pendingReads.getLast().getBytes();
     }
 
@@ -40,9 +42,11 @@ public final class SectionReader implements AutoCloseable {
     }
 
     /** Returns the heap that the requested sections take. */
-public long getUncachedBytes() { return uncachedBytes; }
+    public long getUncachedBytes() {
+        return uncachedBytes;
+    }
 
-/** Reads the requested sections that are not cached in one batch, and offers them to the cache. */
+    /** Reads the requested sections that are not cached in one batch, and offers them to the cache. */
     public void readRequestedSections() {
         context.readBlocks(pendingReads);
         for (BlockRead read : pendingReads) {

@@ -99,6 +99,8 @@ class IndexPersistenceTest {
         assertIndexHasExactlyTheStoredVectors(2);
         cluster.getReplica(2).feedPaused = false;
         cluster.assertConverged();
+        // A change can wait 150 ms in the queue of the index, which a search reports as lag.
+        cluster.runFor(200);
         assertIndexHasExactlyTheStoredVectors(2);
     }
 

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides which chunks one search may return: those that are live, and whose newest header passes its filter. */
 final class ChunkSelector {
     /** Bounds the pages in memory: once for those of the chunks, and once for those of newer layers. */
-private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final int MAX_BATCH_BYTES = 2 << 20;
 
-private static final int MAX_BATCH_PAGE_COUNT = 256;
+    private static final int MAX_BATCH_PAGE_COUNT = 256;
 
     private final PostingsContext context;
     private final WorkspacePostings postings;
@@ -58,18 +58,23 @@ private static final int MAX_BATCH_PAGE_COUNT = 256;
         try (SectionReader reader = new SectionReader(context, pageLogRate)) {
             int[] pageIndexes = new int[ordinals.length];
             int count = 0;
-for (; count < ordinals.length && reader.getUncachedBytes() < MAX_BATCH_BYTES; count++) {
-pageIndexes[count] = sources.get(count).findPageByOrdinal(ordinals[count]);
-sources.get(count).requestPage(pageIndexes[count], reader); }
-long maxBytes = reader.getUncachedBytes() + MAX_BATCH_BYTES;
+            for (; count < ordinals.length && reader.getUncachedBytes() < MAX_BATCH_BYTES; count++) {
+                pageIndexes[count] = sources.get(count).findPageByOrdinal(ordinals[count]);
+                sources.get(count).requestPage(pageIndexes[count], reader);
+            }
+            long maxBytes = reader.getUncachedBytes() + MAX_BATCH_BYTES;
             reader.readRequestedSections();
-            int[] documentIndexes = new int[count]; for (int index = 0; index < count; index++) { DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
+            int[] documentIndexes = new int[count];
+            for (int index = 0; index < count; index++) {
+                DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
                 documentIndexes[index] = page.documents.findItemDocument(ordinals[index] - page.firstOrdinal);
                 postings.requestNewerPages(
-                        page.layerIndex, page.documents.getDocumentHash(documentIndexes[index]), reader); count = reader.getUncachedBytes() < maxBytes ? count : index + 1;
+                        page.layerIndex, page.documents.getDocumentHash(documentIndexes[index]), reader);
+                count = reader.getUncachedBytes() < maxBytes ? count : index + 1;
             }
             reader.readRequestedSections();
-            for (int index = 0; index < count; index++) { DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
+            for (int index = 0; index < count; index++) {
+                DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
                 ChunkHash hash = page.getHash(ordinals[index] - page.firstOrdinal);
                 EntryReference header = findMatchingHeader(page, documentIndexes[index]);
                 candidates.add(
@@ -87,23 +92,27 @@ long maxBytes = reader.getUncachedBytes() + MAX_BATCH_BYTES;
     }
 
     /** Returns the ordinals of the selected chunks of {@code source}, and possibly others. It omits some if {@code mustStop} becomes true. */
-BitSet selectAllChunks(PostingsSource source, BooleanSupplier mustStop) {
-BitSet selected = new BitSet();
-for (int start = 0, end; start < source.getPageCount() && !mustStop.getAsBoolean(); start = end) {
-end = Math.min(source.getPageCount(), start + MAX_BATCH_PAGE_COUNT);
-while (end > start + 1 && (source.getUnreadBytes(start, end - 1) > MAX_BATCH_BYTES || countNewerBytes(source, start, end) > MAX_BATCH_BYTES)) { end = start + (end - start) / 2; }
-try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+    BitSet selectAllChunks(PostingsSource source, BooleanSupplier mustStop) {
+        BitSet selected = new BitSet();
+        for (int start = 0, end; start < source.getPageCount() && !mustStop.getAsBoolean(); start = end) {
+            end = Math.min(source.getPageCount(), start + MAX_BATCH_PAGE_COUNT);
+            while (end > start + 1
+                    && (source.getUnreadBytes(start, end - 1) > MAX_BATCH_BYTES
+                            || countNewerBytes(source, start, end) > MAX_BATCH_BYTES)) {
+                end = start + (end - start) / 2;
+            }
+            try (SectionReader reader = new SectionReader(context, pageLogRate)) {
                 for (int pageIndex = start; pageIndex < end; pageIndex++) {
                     source.requestPage(pageIndex, reader);
                 }
                 reader.readRequestedSections();
                 if (countNewerBytes(source, start, end) > MAX_BATCH_BYTES) {
-// The newer layers are far larger, so looking up single chunks in them costs less.
-DocumentPage page = source.getPage(start);
-selected.set(page.firstOrdinal, page.firstOrdinal + page.itemCount);
-continue;
-}
-DocumentList first = source.getPage(start).documents;
+                    // The newer layers are far larger, so looking up single chunks in them costs less.
+                    DocumentPage page = source.getPage(start);
+                    selected.set(page.firstOrdinal, page.firstOrdinal + page.itemCount);
+                    continue;
+                }
+                DocumentList first = source.getPage(start).documents;
                 DocumentList last = source.getPage(end - 1).documents;
                 LongSet changedHashes = listChangedHashes(
                         source.getLayerIndex(),
@@ -121,13 +130,19 @@ DocumentList first = source.getPage(start).documents;
     }
 
     /** Returns the unread bytes that newer layers have for the pages of {@code source} from {@code startIndex} up to {@code endIndex}. */
-private long countNewerBytes(PostingsSource source, int startIndex, int endIndex) {
-long firstHash = source.getFirstDocumentHash(startIndex);
-long lastHash = endIndex < source.getPageCount() ? source.getFirstDocumentHash(endIndex) : postings.getLastDocumentHash(source);
-return postings.sources.stream().filter(newer -> newer.getLayerIndex() < source.getLayerIndex()).mapToLong(newer -> newer.getUnreadBytes(newer.findPageByHash(firstHash), newer.findPageByHash(lastHash))).sum();
-}
+    private long countNewerBytes(PostingsSource source, int startIndex, int endIndex) {
+        long firstHash = source.getFirstDocumentHash(startIndex);
+        long lastHash = endIndex < source.getPageCount()
+                ? source.getFirstDocumentHash(endIndex)
+                : postings.getLastDocumentHash(source);
+        return postings.sources.stream()
+                .filter(newer -> newer.getLayerIndex() < source.getLayerIndex())
+                .mapToLong(
+                        newer -> newer.getUnreadBytes(newer.findPageByHash(firstHash), newer.findPageByHash(lastHash)))
+                .sum();
+    }
 
-/** Reads the pages that the layers before {@code layerIndex} have for a range of document hashes, and returns the hashes in them. */
+    /** Reads the pages that the layers before {@code layerIndex} have for a range of document hashes, and returns the hashes in them. */
     private LongSet listChangedHashes(int layerIndex, long firstHash, long lastHash, SectionReader reader) {
         List<Supplier<DocumentPage>> pages = new ArrayList<>();
         for (PostingsSource source : postings.sources) {

@@ -23,7 +23,6 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     /** A single page serves only some searches of its workspace, so the cache counts a quarter of their rate. */
     private static final double PAGE_LOG_RATE_OFFSET = -2;
 
-    
     private static final int MAX_SELECTION_COUNT = 256;
 
     private final PostingsContext context;
@@ -112,13 +111,15 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
                 ordinals[index] = chunkSources.getLast().toOrdinal((int) chunks[start + index]);
             }
             List<Candidate.@Nullable Builder> candidates = selector.selectChunks(chunkSources, ordinals);
-            for (int index = 0; index < candidates.size(); index++) { Candidate.Builder candidate = candidates.get(index);
+            for (int index = 0; index < candidates.size(); index++) {
+                Candidate.Builder candidate = candidates.get(index);
                 if (candidate != null) {
                     candidatesByChunk.put(chunks[start + index], candidate);
                     selected.set(start + index);
                 }
             }
-            examinedCount += candidates.size(); start += candidates.size();
+            examinedCount += candidates.size();
+            start += candidates.size();
         }
         return selected;
     }

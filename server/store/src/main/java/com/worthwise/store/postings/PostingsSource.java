@@ -26,8 +26,10 @@ sealed interface PostingsSource permits BufferSource, RunSource {
 
     default void releasePages() {}
 
-/** Returns the most that {@link #requestPage} reads for the pages from {@code firstIndex} through {@code lastIndex}. */
-default long getUnreadBytes(int firstIndex, int lastIndex) { return 0; }
+    /** Returns the most that {@link #requestPage} reads for the pages from {@code firstIndex} through {@code lastIndex}. */
+    default long getUnreadBytes(int firstIndex, int lastIndex) {
+        return 0;
+    }
 
     DocumentPage getPage(int pageIndex);
 

@@ -92,9 +92,15 @@ final class RunSource implements PostingsSource {
     }
 
     @Override
-public long getUnreadBytes(int firstIndex, int lastIndex) { return allPages == null ? location.getPage(lastIndex).getRunOffset() - location.getPage(firstIndex).entry().offset() : 0; }
+    public long getUnreadBytes(int firstIndex, int lastIndex) {
+        return allPages == null
+                ? location.getPage(lastIndex).getRunOffset()
+                        - location.getPage(firstIndex).entry().offset()
+                : 0;
+    }
 
-@Override public DocumentPage getPage(int pageIndex) {
+    @Override
+    public DocumentPage getPage(int pageIndex) {
         DocumentPage page = pages.get(pageIndex);
         if (page == null) {
             PageExtent extent = location.getPage(pageIndex);

@@ -128,12 +128,14 @@ final class WorkspacePostings implements AutoCloseable {
     }
 
     /** Returns an unsigned upper bound of the document hashes of {@code source}. */
-long getLastDocumentHash(PostingsSource source) {
-int nextIndex = sources.indexOf(source) + 1;
-return nextIndex < layerEnds.getInt(source.getLayerIndex()) ? sources.get(nextIndex).getFirstDocumentHash(0) : -1;
-}
+    long getLastDocumentHash(PostingsSource source) {
+        int nextIndex = sources.indexOf(source) + 1;
+        return nextIndex < layerEnds.getInt(source.getLayerIndex())
+                ? sources.get(nextIndex).getFirstDocumentHash(0)
+                : -1;
+    }
 
-void releasePages() {
+    void releasePages() {
         sources.forEach(PostingsSource::releasePages);
     }
 

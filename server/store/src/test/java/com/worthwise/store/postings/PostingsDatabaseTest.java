@@ -142,21 +142,22 @@ class PostingsDatabaseTest {
     }
 
     @Test
-void searchResolvesChunksInSeveralBatchesIfNewerLayersHaveLongReaderLists() {
-startNode(64_000_000, 0);
-importLargeWorkspace();
-for (int index = 0; index < 3000; index++) {
-ByteString key = createKey("large", index);
-Page page = pagesByKey.get(key);
-putPage(key, page.title, index % 300 == 0 ? "rare" : index + "x".repeat(10_000), page.texts);
-simulation.runFor(Duration.ofMillis(1));
-}
+    void searchResolvesChunksInSeveralBatchesIfNewerLayersHaveLongReaderLists() {
+        startNode(64_000_000, 0);
+        importLargeWorkspace();
+        for (int index = 0; index < 3000; index++) {
+            ByteString key = createKey("large", index);
+            Page page = pagesByKey.get(key);
+            putPage(key, page.title, index % 300 == 0 ? "rare" : index + "x".repeat(10_000), page.texts);
+            simulation.runFor(Duration.ofMillis(1));
+        }
 
-assertSearchEqualsScan("large", "u1", 1000, false);
-assertSearchEqualsScan("large", "rare", 50, false);
-}
+        assertSearchEqualsScan("large", "u1", 1000, false);
+        assertSearchEqualsScan("large", "rare", 50, false);
+    }
 
-@Test void uncachedSearchOfALargeWorkspaceReadsLittleOfIt() {
+    @Test
+    void uncachedSearchOfALargeWorkspaceReadsLittleOfIt() {
         startNode(8_000_000, 0);
         importLargeWorkspace();
 

@@ -127,6 +127,32 @@ class ExtentDatabaseTest {
                 .isEqualTo(collected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 4", "false, 8"})
+    void segmentsOfEditsAreMergedInLevelsAndThoseOfImportsAreNot(boolean replacesDocuments, int expectedSegmentCount) {
+        startReplica(0, 1 << 24);
+        replica.importDocuments("w", 4000);
+        simulation.waitForResult(replica.database.eraseObsoleteData());
+
+        for (int round = 0; round < 7; round++) {
+            for (int index = 0; index < 50; index++) {
+                ByteString key = createKey("w", (replacesDocuments ? 0 : 4000) + 50 * round + index);
+                if (replacesDocuments) {
+                    replica.deleteDocument(key);
+                }
+                replica.putDocument(key, "*", IntStream.range(100_000 + 8 * index, 100_008 + 8 * index));
+                replica.storeVectors(key);
+            }
+            // The second flush finds the replica idle.
+            replica.database.flush();
+            replica.database.flush();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(node.getDisk().listDirectory(SegmentFile.getDirectory(ModeledDatabase.PATH)))
+                .hasSize(expectedSegmentCount);
+    }
+
     @Test
     void rowsInKeyOrderAreWrittenOnce() {
         startReplica(0, 20_000);
