@@ -60,7 +60,7 @@ public final class ControllerLink {
         this.seedAddresses = List.copyOf(seedAddresses);
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
-        controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false);
+        controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false, _ -> false);
     }
 
     /** Returns true if a controller has ever answered the node that owns {@code disk}. */

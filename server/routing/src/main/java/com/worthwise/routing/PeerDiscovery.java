@@ -84,7 +84,7 @@ public final class PeerDiscovery {
     /** Tells every reachable node about the new partition {@code partitionId}, once its only member at {@code address} leads it. */
     public CompletableFuture<?> announcePartition(long partitionId, String address) {
         PartitionRoute route = new PartitionRoute(
-                partitionId, new ReplicaGroupClient(environment, List.of(address), () -> {}, _ -> false));
+                partitionId, new ReplicaGroupClient(environment, List.of(address), () -> {}, _ -> false, _ -> false));
         return route.readPartition(CALL_TIMEOUT, NEW_PARTITION_TIMEOUT)
                 .thenAcceptBoth(surveyNodes(), (response, peers) -> {
                     PartitionLocation location = PartitionLocation.newBuilder()

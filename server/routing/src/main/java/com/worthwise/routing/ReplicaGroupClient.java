@@ -22,6 +22,7 @@ public final class ReplicaGroupClient {
     private final NodeEnvironment environment;
     private final Runnable onUnreachable;
     private final Predicate<String> isSilent;
+    private final Predicate<String> isNearby;
     private final LeaderFinder leaderFinder;
     private volatile List<String> memberAddresses;
     private volatile String leaderAddress = "";
@@ -35,7 +36,9 @@ public final class ReplicaGroupClient {
             NodeEnvironment environment,
             List<String> memberAddresses,
             Runnable onUnreachable,
-            Predicate<String> isSilent) {
+            Predicate<String> isSilent,
+            Predicate<String> isNearby) {
+        this.isNearby = isNearby;
         this.isSilent = isSilent;
         this.environment = environment;
         this.memberAddresses = List.copyOf(memberAddresses);
@@ -109,7 +112,7 @@ public final class ReplicaGroupClient {
         return result.whenComplete((_, failure) -> leaderFinder.removeRead(call, failure == null));
     }
 
-    /** Calls any member with an idempotent request: the one that last answered, at first this node or the leader. */
+    /** Calls any member with an idempotent request: the one that last answered, at first this node, a nearby one or the leader. */
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAnyReplica(
             RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration timeout) {
         return new Call<>(method, request, Mode.ANY_REPLICA, attemptTimeout, timeout).start();
@@ -201,6 +204,11 @@ public final class ReplicaGroupClient {
                 }
                 if (memberAddresses.contains(environment.getAddress())) {
                     return environment.getAddress();
+                }
+                for (String address : memberAddresses) {
+                    if (isNearby.test(address)) {
+                        return address;
+                    }
                 }
             }
             String leader = leaderAddress;

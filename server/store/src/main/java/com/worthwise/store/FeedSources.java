@@ -1,5 +1,7 @@
 package com.worthwise.store;
 
+import java.util.function.Predicate;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +9,7 @@ import java.util.Map;
 /**
  * Chooses the log replica that one store replica fetches from. For use by one thread.
  *
- * <p>It stays with a member while that delivers changes, and prefers the one on this node. A member that is cut off
+ * <p>It stays with a member while that delivers changes, and prefers the one on this node, or else one in its failure domain. A member that is cut off
  * looks like an idle partition, so every empty poll moves on to the next member. One that fails or lags is avoided for a
  * time that doubles with each failure.
  */
@@ -16,6 +18,7 @@ final class FeedSources {
     private static final long MAX_AVOIDANCE_MILLIS = 64_000;
 
     private final String localAddress;
+    private final Predicate<String> isNearby;
     private final Map<String, Avoidance> avoidances = new HashMap<>();
     private int memberIndex;
     private boolean delivering = true;
@@ -23,7 +26,8 @@ final class FeedSources {
     private record Avoidance(long durationMillis, long endMillis) {}
 
     /** {@code replicaId} spreads the store replicas of a partition over its members. */
-    FeedSources(String localAddress, long replicaId) {
+    FeedSources(String localAddress, Predicate<String> isNearby, long replicaId) {
+        this.isNearby = isNearby;
         this.localAddress = localAddress;
         memberIndex = Math.floorMod(replicaId, 1 << 10);
     }
@@ -32,8 +36,8 @@ final class FeedSources {
         if (!avoidances.isEmpty()) {
             avoidances.keySet().retainAll(members);
         }
-        if (delivering && members.contains(localAddress) && !isAvoided(localAddress, nowMillis)) {
-            memberIndex = members.indexOf(localAddress);
+        if (delivering) {
+            memberIndex = findNearestMember(members, nowMillis);
         }
         for (int skipped = 0; skipped < members.size(); skipped++) {
             memberIndex %= members.size();
@@ -65,6 +69,20 @@ final class FeedSources {
                 previous == null ? MIN_AVOIDANCE_MILLIS : Math.min(MAX_AVOIDANCE_MILLIS, 2 * previous.durationMillis());
         avoidances.put(address, new Avoidance(durationMillis, nowMillis + durationMillis));
         memberIndex++;
+    }
+
+    /** Returns the index of this node, or of the next member in its failure domain, or else the current index. */
+    private int findNearestMember(List<String> members, long nowMillis) {
+        if (members.contains(localAddress) && !isAvoided(localAddress, nowMillis)) {
+            return members.indexOf(localAddress);
+        }
+        for (int offset = 0; offset < members.size(); offset++) {
+            int index = (memberIndex + offset) % members.size();
+            if (isNearby.test(members.get(index)) && !isAvoided(members.get(index), nowMillis)) {
+                return index;
+            }
+        }
+        return memberIndex;
     }
 
     private boolean isAvoided(String address, long nowMillis) {

@@ -1,5 +1,8 @@
 package com.worthwise.store;
 
+import java.util.Comparator;
+import java.util.List;
+
 import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.Replica;
@@ -82,7 +85,10 @@ final class ReplicaCopy {
         ReplicaManifest manifest = tracker.getManifest();
         SequencedMap<String, DatabaseSelector> selectorsByAddress = new LinkedHashMap<>();
         if (!manifest.hasSourceShard() || manifest.getSourceShard().getRange().equals(tracker.getRange())) {
-            for (Replica source : RowCopier.listSources(manifest)) {
+            List<Replica> sources = RowCopier.listSources(manifest);
+            // Traffic between failure domains is usually paid for.
+            sources.sort(Comparator.comparing(source -> !context.router().isNearby(source.getAddress())));
+            for (Replica source : sources) {
                 DatabaseSelector.Builder selector = DatabaseSelector.newBuilder();
                 selector.getStoreReplicaBuilder()
                         .setReplicaId(source.getReplicaId())

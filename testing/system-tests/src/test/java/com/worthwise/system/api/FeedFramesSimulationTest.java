@@ -1,5 +1,11 @@
 package com.worthwise.system.api;
 
+import org.junit.jupiter.api.Test;
+import java.util.HashMap;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.protocol.message.PollChangesResponse;
+import com.worthwise.protocol.message.FetchChangesResponse;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -50,5 +56,35 @@ final class FeedFramesSimulationTest {
                 partitionCount, idleCallsPerSecond, busyCallsPerSecond);
         assertThat(idleCallsPerSecond).isBetween(1, 3 * NODE_PAIR_COUNT);
         assertThat(busyCallsPerSecond).isBetween(1, 16 * NODE_PAIR_COUNT);
+    }
+
+    @Test
+    void busyStoresFetchFromTheirOwnZone() {
+        SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.SEPARATE_ROLES, Map.of(), 3);
+        SimulatedApi api = new SimulatedApi(1, cluster, SimulatedApi.GATEWAY);
+        Map<Boolean, Integer> changeCountsBySameZone = new HashMap<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof PollChangesResponse poll) {
+                changeCountsBySameZone.merge(
+                        findZone(cluster, message.sender()).equals(findZone(cluster, message.receiver())),
+                        poll.getBatchesList().stream().mapToInt(FetchChangesResponse::getChangesCount).sum(),
+                        Integer::sum);
+            }
+            deliver.accept(message.payload());
+        });
+        for (int index = 0; index < 100; index++) {
+            if (index == 50) {
+                changeCountsBySameZone.clear();
+            }
+            api.workspace.putText("page-" + index, "text");
+            api.simulation.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(changeCountsBySameZone.get(true)).isGreaterThan(200);
+        assertThat(changeCountsBySameZone.getOrDefault(false, 0)).isZero();
+    }
+
+    private static String findZone(SimulatedCluster cluster, String address) {
+        return cluster.getFailureDomain(address.substring(0, address.indexOf(':')));
     }
 }

@@ -28,7 +28,11 @@ final class SimulatedApi {
     }
 
     SimulatedApi(long seed, String topology, String gatewayName, Map<String, String> settings) {
-        cluster = new SimulatedCluster(seed, topology, settings);
+        this(seed, new SimulatedCluster(seed, topology, settings), gatewayName);
+    }
+
+    SimulatedApi(long seed, SimulatedCluster cluster, String gatewayName) {
+        this.cluster = cluster;
         simulation = cluster.getSimulation();
         client = connectToGateway(gatewayName, "api-client:1");
         workspace = new TestWorkspace(client, "workspace-" + seed);
