@@ -9,7 +9,7 @@ public final class GatewaySettings {
     public static final Setting<Duration> WRITE_LINGER = Setting.ofDuration(
             "gateway.write_linger",
             "40ms",
-            "Longest interval between a gateway's rounds of writes. The interval follows the log's response time, down to an eighth of this.");
+            "Longest interval between a gateway's rounds of writes. The interval follows the CPU utilization and the log's response time, down to an eighth of this.");
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration(
             "gateway.write_timeout",
             "10s",

@@ -247,7 +247,8 @@ public final class PartitionRouter implements ControllerLink.Participant {
                                 environment,
                                 location.getMemberAddressesList(),
                                 () -> refreshLocation(partitionId),
-                                reachability::isSilent, this::isNearby)));
+                                reachability::isSilent,
+                                this::isNearby)));
         route.getClient().updateMembers(location.getMemberAddressesList());
         // A redirect is more recent than the controller's view, so the hint only replaces a missing or removed leader.
         if (!location.getMemberAddressesList().contains(route.getClient().getLeaderAddress())) {

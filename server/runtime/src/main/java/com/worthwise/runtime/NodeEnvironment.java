@@ -39,6 +39,11 @@ public interface NodeEnvironment {
 
     Clock getClock();
 
+    /** Returns the busy share, from 0 to 1, of the cores that this node can use, in about the last second. It can read files. */
+    default double getCpuUtilization() {
+        return 0;
+    }
+
     /** Returns a new generator for use by one thread. Its sequence differs between starts of a node. */
     RandomGenerator createRandom();
 

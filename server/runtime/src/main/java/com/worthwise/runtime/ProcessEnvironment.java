@@ -52,6 +52,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final MemoryGovernor memoryGovernor;
     private final ReloadableSettings reloadableSettings;
     private final Clock clock = new SystemClock();
+    private final CpuSampler cpuSampler = new CpuSampler(clock);
     private final SecureRandom seedSource = new SecureRandom();
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final NetworkThreads networkThreads;
@@ -143,6 +144,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Clock getClock() {
         return clock;
+    }
+
+    @Override
+    public double getCpuUtilization() {
+        return cpuSampler.getUtilization();
     }
 
     @Override

@@ -112,7 +112,9 @@ final class FeedFollower implements FeedFetch.Listener {
         deleter.resumeCleanup();
         applier = new ChangeApplier(database, tracker.getRange(), store, deleter, context.metrics());
         sources = new FeedSources(
-                context.environment().getAddress(), context.router()::isNearby, tracker.getManifest().getReplicaId());
+                context.environment().getAddress(),
+                context.router()::isNearby,
+                tracker.getManifest().getReplicaId());
         Settings settings = context.environment().getSettings();
         lingerMillis = settings.get(StoreSettings.FEED_LINGER).toMillis();
         batchBytes = StoreSettings.getBatchBytes(settings);

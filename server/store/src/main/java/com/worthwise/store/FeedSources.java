@@ -1,10 +1,9 @@
 package com.worthwise.store;
 
-import java.util.function.Predicate;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Chooses the log replica that one store replica fetches from. For use by one thread.

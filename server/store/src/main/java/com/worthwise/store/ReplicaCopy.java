@@ -1,15 +1,14 @@
 package com.worthwise.store;
 
-import java.util.Comparator;
-import java.util.List;
-
 import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReplicaManifest;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,16 @@
 package com.worthwise.system.api;
 
-import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import com.worthwise.system.simulation.SimulatedCluster;
-import com.worthwise.protocol.message.PollChangesResponse;
-import com.worthwise.protocol.message.FetchChangesResponse;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.PollChangesResponse;
+import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,7 +66,9 @@ final class FeedFramesSimulationTest {
             if (message.payload() instanceof PollChangesResponse poll) {
                 changeCountsBySameZone.merge(
                         findZone(cluster, message.sender()).equals(findZone(cluster, message.receiver())),
-                        poll.getBatchesList().stream().mapToInt(FetchChangesResponse::getChangesCount).sum(),
+                        poll.getBatchesList().stream()
+                                .mapToInt(FetchChangesResponse::getChangesCount)
+                                .sum(),
                         Integer::sum);
             }
             deliver.accept(message.payload());

@@ -271,6 +271,22 @@ class WriteSimulationTest {
     }
 
     @Test
+    void writeBehindAnUnansweredOneWaitsForTheShortestRound() {
+        workspace.putText("page", "first");
+        for (int index = 0; index < 10; index++) {
+            double batchCount = api.readCounter("write.batches");
+            CompletableFuture<Reply> first = startPut("page", "{'text': 'a'}");
+            waitForBatchCount(batchCount + 1);
+            CompletableFuture<Reply> second = startPut("other", "{'text': 'a'}");
+            api.simulation.runFor(Duration.ofMillis(7));
+
+            assertThat(api.readCounter("write.batches")).isEqualTo(batchCount + 2);
+            api.client.waitForReply(first).requireSuccess();
+            api.client.waitForReply(second).requireSuccess();
+        }
+    }
+
+    @Test
     void overloadRefusesPutsBeforeWritingAndAdmitsDeletesAndPatches() {
         // The put finds the leader. The delete is unanswered when the burst starts, so the burst waits for a round.
         workspace.putText("page", "first");
