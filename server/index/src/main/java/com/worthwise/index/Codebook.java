@@ -17,13 +17,19 @@ public final class Codebook {
     private static final int MIN_RETRAINED_COUNT = 1024;
     private static final int MAX_GROWTH = 2;
 
-    /** A split halves an index and keeps its codebook, so only a much smaller one gets another. */
-    private static final int MAX_SHRINKAGE = 8;
+    /** The eight parts of a split keep a codebook, even one that was trained for four times the entries of their source. */
+    private static final int MAX_SHRINKAGE = 40;
+
+    /** Training gives fewer than the most centroids if it dissolves clusters, and another would gain nothing. */
+    private static final int MIN_FINAL_CENTROID_COUNT = MAX_CENTROID_COUNT * 3 / 4;
 
     final VectorCodec codec;
     final float[] meanDirection;
     final CentroidTable centroids;
+
+    /** The entry count for which it has the right number of centroids. */
     final int trainedCount;
+
     final Calibration calibration;
 
     /**
@@ -80,10 +86,11 @@ public final class Codebook {
         return new VectorCodec(codec.getDimensions(), CentroidTable.PLANE_COUNT);
     }
 
-    /** Returns false if the codebook was trained for a much smaller or larger index. */
+    /** Returns false if the codebook was trained for a much smaller or larger index. One with about the most centroids suits any larger one. */
     public boolean suitsEntryCount(long entryCount) {
         return Math.max(entryCount, trainedCount) <= MIN_RETRAINED_COUNT
-                || (entryCount <= (long) MAX_GROWTH * trainedCount && entryCount >= trainedCount / MAX_SHRINKAGE);
+                || ((entryCount <= (long) MAX_GROWTH * trainedCount || centroids.getCount() >= MIN_FINAL_CENTROID_COUNT)
+                        && entryCount >= trainedCount / MAX_SHRINKAGE);
     }
 
     public byte[] toBytes() {

@@ -16,13 +16,19 @@ public final class CodebookTrainer implements StagedComputation {
 
     static final double SECONDARY_SHARE = 0.45;
 
-    private static final int ENTRIES_PER_CENTROID = 512;
+    static final int ENTRIES_PER_CENTROID = 512;
     private static final int SAMPLES_PER_CENTROID = 64;
+
+    /** For a codebook that anticipates growth. The sample is on the heap, so it should not grow with the centroids. */
+    private static final int MIN_SAMPLES_PER_CENTROID = 32;
+
     private static final int ITERATION_COUNT = 8;
     private static final int MEAN_SAMPLE_COUNT = 4096;
     private static final int CALIBRATION_COUNT = 1024;
 
     private final VectorCodec codec;
+    private final int growthFactor;
+    private final long maxOfferedCount;
     private final int maxSampleCount;
     private final int sampleInterval;
     private final SplittableRandom random = new SplittableRandom(0);
@@ -40,10 +46,19 @@ public final class CodebookTrainer implements StagedComputation {
 
     /** {@code expectedCount} is an estimate of the number of vectors that will be offered. */
     public CodebookTrainer(VectorCodec codec, long expectedCount) {
+        this(codec, expectedCount, 1);
+    }
+
+    /** Trains a codebook for an index of {@code growthFactor} times the vectors that will be offered. */
+    public CodebookTrainer(VectorCodec codec, long expectedCount, int growthFactor) {
         this.codec = codec;
-        int expectedSampleCount = computeCentroidCount(expectedCount) * SAMPLES_PER_CENTROID;
+        this.growthFactor = growthFactor;
+        int expectedSampleCount = Math.max(
+                computeCentroidCount(expectedCount) * SAMPLES_PER_CENTROID,
+                computeCentroidCount(growthFactor * expectedCount) * MIN_SAMPLES_PER_CENTROID);
         maxSampleCount = 2 * expectedSampleCount;
         sampleInterval = (int) Math.max(2, expectedCount / expectedSampleCount);
+        maxOfferedCount = (long) maxSampleCount * sampleInterval;
         meanDirection = new float[codec.getWordsPerPlane() * Long.SIZE];
     }
 
@@ -71,7 +86,7 @@ public final class CodebookTrainer implements StagedComputation {
                 offerCode(new byte[codec.getCodeBytes()], 0);
             }
             computeMeanDirection();
-            int centroidCount = Math.min(computeCentroidCount(offeredCount), maxSampleCount / SAMPLES_PER_CENTROID);
+            int centroidCount = computeCentroidCount(computePlannedCount());
             clustering = new KMeans(Codebook.createCentroidCodec(codec), sample, centroidCount, ITERATION_COUNT);
         }
         return clustering.createNextTasks();
@@ -79,7 +94,7 @@ public final class CodebookTrainer implements StagedComputation {
 
     public Codebook createCodebook() {
         CentroidTable centroids = Objects.requireNonNull(clustering).getCentroids();
-        int trainedCount = (int) Math.min(offeredCount, (long) maxSampleCount * sampleInterval);
+        int trainedCount = computePlannedCount();
         Codebook uncalibrated =
                 new Codebook(codec, meanDirection, centroids, trainedCount, new Codebook.Calibration(0, 1, -1, 0));
         if (calibrationCodes.isEmpty()) {
@@ -95,6 +110,12 @@ public final class CodebookTrainer implements StagedComputation {
                 computeQuantile(entries, entry -> Posting.getCosine(entry.primary.weights()), OUTLIER_SHARE),
                 (float) refinedCount / (float) offeredCount);
         return new Codebook(codec, meanDirection, centroids, trainedCount, calibration);
+    }
+
+    private int computePlannedCount() {
+        return (int) Math.min(
+                (long) ENTRIES_PER_CENTROID * Codebook.MAX_CENTROID_COUNT,
+                growthFactor * Math.min(offeredCount, maxOfferedCount));
     }
 
     private static int computeCentroidCount(long entryCount) {

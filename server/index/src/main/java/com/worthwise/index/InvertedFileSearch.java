@@ -89,8 +89,7 @@ final class InvertedFileSearch {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
-        StopRule rule = new StopRule(
-                ranking.getScore(0), file.codebook, selectivity, difficulty.getMeanYield(), workspaceShare);
+        StopRule rule = new StopRule(ranking.getScore(0), file, selectivity, difficulty.getMeanYield(), workspaceShare);
         if (rule.isDifficult()) {
             scorer.widenMargins();
         }

@@ -33,6 +33,11 @@ final class StopRule {
     private static final double REFERENCE_LIST_COUNT = 2000;
     private static final double LIST_COUNT_EXPONENT = 0.5;
 
+    /** Lists below their usual length hold a smaller share of the results, and are cheaper to read. */
+    private static final double SHORTNESS_EXPONENT = 0.2;
+
+    private static final double MAX_SHORTNESS = 4;
+
     /** Lists predict the results less well if chunks are far from their centroids, so a lower outlier cosine raises the budget. */
     private static final float REFERENCE_OUTLIER_COSINE = 0.5f;
 
@@ -63,11 +68,16 @@ final class StopRule {
 
     StopRule(
             float bestCentroidScore,
-            Codebook codebook,
+            InvertedFile file,
             Selectivity selectivity,
             float meanYield,
             double workspaceShare) {
-        double sizeFactor = StrictMath.pow(codebook.centroids.getCount() / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT);
+        Codebook codebook = file.codebook;
+        double listCount = codebook.centroids.getCount();
+        double shortness =
+                Math.clamp(CodebookTrainer.ENTRIES_PER_CENTROID * listCount / file.getEntryCount(), 1, MAX_SHORTNESS);
+        double sizeFactor = StrictMath.pow(listCount / REFERENCE_LIST_COUNT, LIST_COUNT_EXPONENT)
+                * StrictMath.pow(shortness, SHORTNESS_EXPONENT);
         float spreadFactor = REFERENCE_OUTLIER_COSINE
                 / Math.clamp(codebook.calibration.outlierCosine(), MIN_OUTLIER_COSINE, REFERENCE_OUTLIER_COSINE);
         budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * spreadFactor * selectivity.budgetFactor;

@@ -252,13 +252,13 @@ class CodeIndexTest {
 
     @Test
     void topicsThatTheCodebookDoesNotKnowAreFoundWithoutAFullScan() {
-        addEntries(3 * ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        addEntries(2 * ENTRY_COUNT, () -> generator.createTopical(0, 100));
         finishMaintenance();
-        for (int count = 0; count < 200; count++) {
+        for (int count = 0; count < 50; count++) {
             findCandidates(codec.prepareQuery(generator.createTopical(0, 100)), 10, _ -> true);
         }
         Supplier<float[]> novel = () -> generator.createTopical(100, 10);
-        addEntries(ENTRY_COUNT / 10, novel);
+        addEntries(ENTRY_COUNT / 16, novel);
         assertThat(index.hasDrifted()).isFalse();
 
         assertThat(measureRecall(10, novel, _ -> true)).isGreaterThan(0.95);

@@ -222,6 +222,19 @@ class IndexPersistenceTest {
     }
 
     @Test
+    void importTrainsOnceForEachEightfoldGrowthAndASplitInEightTrainsNothing() {
+        double firstCount = cluster.getReplica(2).getMeter("index.trainings");
+        putPages(PAGE_COUNT, PAGE_COUNT * 9 / 4);
+        assertThat(cluster.getReplica(2).getMeter("index.trainings")).isEqualTo(firstCount + 1);
+
+        TestReplica target = startTarget(cluster.log.liveDocuments.size() * 7 / 8);
+        putPages(PAGE_COUNT * 9 / 4, PAGE_COUNT * 5);
+
+        assertThat(cluster.getReplica(2).getMeter("index.trainings")).isEqualTo(firstCount + 1);
+        assertThat(target.getMeter("index.trainings")).isZero();
+    }
+
+    @Test
     void targetErasesTheCodebookByTheDeadlineOfItsSource() {
         cluster.log.deleteDocument("w", "page0");
         cluster.runFor(60_000);
@@ -249,8 +262,13 @@ class IndexPersistenceTest {
     }
 
     private TestReplica startTarget() {
+        return startTarget(PAGE_COUNT / 2);
+    }
+
+    /** The target gets the pages from {@code firstPageIndex} on, in key order. */
+    private TestReplica startTarget(int firstPageIndex) {
         KeyRange range = KeyRanges.createRange(
-                List.copyOf(cluster.log.liveDocuments.keySet()).get(PAGE_COUNT / 2), ByteString.EMPTY);
+                List.copyOf(cluster.log.liveDocuments.keySet()).get(firstPageIndex), ByteString.EMPTY);
         TestReplica target = cluster.startReplica(3, cluster.createShard(range, 3));
         target.handle.transitionTarget = true;
         target.handle.sourceShard = cluster.getReplica(2).handle.shard;

@@ -20,6 +20,7 @@ import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -125,6 +126,16 @@ final class VectorCluster {
                 return;
             }
             waitUntilEmbedded(replicaId, Duration.ofSeconds(120));
+            simulation.runUntil(
+                    "the indexes of replica " + replicaId + " have every vector",
+                    Duration.ofSeconds(1),
+                    () -> log.liveDocuments.keySet().stream()
+                            .map(Keys::getWorkspaceKey)
+                            .distinct()
+                            .allMatch(key -> ((VectorStore) replica.store)
+                                    .getIndexes()
+                                    .readQueuedAge(key, 0)
+                                    .equals(PendingAge.NONE)));
             assertThat(replica.verifyRows()).isEqualTo(VerificationCounts.getDefaultInstance());
             assertThat(replica.countRows(VectorTables.VECTORS))
                     .isEqualTo(log.liveDocuments.values().stream()

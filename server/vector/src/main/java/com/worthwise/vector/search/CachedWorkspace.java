@@ -63,7 +63,10 @@ final class CachedWorkspace {
 
     private boolean building;
     private boolean queueScheduled;
-    private long addedCountSinceTraining;
+    private final GrowthTracker growth = new GrowthTracker();
+
+    /** A stored or fetched codebook has an unknown age, so its drift counts at once. */
+    private long addedCountSinceTraining = Integer.MAX_VALUE;
 
     CachedWorkspace(
             SearchContext context,
@@ -330,6 +333,7 @@ final class CachedWorkspace {
         persistence.trainCodebook(
                 builder,
                 reservedChunkCount,
+                growth.getGrowthFactor(),
                 codebook -> builder.rebuildIndex(current, codebook, () -> finishBuild(current)));
     }
 
@@ -347,6 +351,7 @@ final class CachedWorkspace {
             return;
         }
         WorkspaceIndex.Statistics statistics = current.getStatistics();
+        growth.recordEntryCount(statistics.entryCount(), context.clock().getMonotonicMillis());
         if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
                 || Math.abs(statistics.size().getTotalBytes() - reservedSize.getTotalBytes())
                         > 2048 + reservedSize.getTotalBytes() / 64) {

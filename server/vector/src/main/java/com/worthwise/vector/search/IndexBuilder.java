@@ -11,6 +11,7 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,8 +56,12 @@ record IndexBuilder(
     void rebuildIndex(WorkspaceIndex index, Codebook codebook, Runnable onCompletion) {
         runStep(() -> {
             index.startRebuild(codebook);
-            continueOnLoop(() -> encodeBatches(
-                    index, AssignmentSource.NONE, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
+            // The vectors that arrive during the pass are in the new lists already, and need no search for their
+            // centroids.
+            AssignmentSource source =
+                    handles -> CompletableFuture.completedFuture(index.findAssignments(codebook, handles));
+            continueOnLoop(
+                    () -> encodeBatches(index, source, workspaceKey.toByteArray(), index::rebuildBatch, onCompletion));
         });
     }
 

@@ -63,13 +63,14 @@ final class IndexPersistence {
         });
     }
 
-    void trainCodebook(IndexBuilder builder, long chunkCount, Consumer<Codebook> onResult) {
+    /** Trains a codebook for {@code growthFactor} times the {@code chunkCount} chunks that the workspace has. */
+    void trainCodebook(IndexBuilder builder, long chunkCount, int growthFactor, Consumer<Codebook> onResult) {
         mayHaveRemovedVectors = false;
         erased = false;
         training = true;
         long startMillis = context.clock().getWallClockMillis();
         builder.trainCodebook(
-                new CodebookTrainer(context.codec(), chunkCount),
+                new CodebookTrainer(context.codec(), chunkCount, growthFactor),
                 codebook -> builder.computeValue(() -> new CodebookVersion(codebook, startMillis), trained -> {
                     context.metrics().indexTrainings.increment();
                     training = false;
@@ -103,6 +104,7 @@ final class IndexPersistence {
                                 trainCodebook(
                                         builder,
                                         chunkCount,
+                                        GrowthTracker.estimateFirstGrowthFactor(chunkCount),
                                         trained -> onResult.accept(trained, AssignmentSource.NONE));
                             } else {
                                 replaceCodebook(
