@@ -89,6 +89,29 @@ final class WitnessedFenceTest {
         assertOldDiskWaitsFor(oldDisk, List.of(C));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningVoterFencesNobody(boolean paused) {
+        if (paused) {
+            cluster.getNode(C).pause();
+        }
+        fenceC();
+        List<FenceRequest> requestsOfC = new ArrayList<>();
+        cluster.network.setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof FenceRequest request
+                    && message.sender().equals(C)) {
+                requestsOfC.add(request);
+            }
+            deliver.accept(message.payload());
+        });
+
+        cluster.network.healPartitions();
+        cluster.getNode(C).resume();
+        cluster.runFor(5000);
+
+        assertThat(requestsOfC).isNotEmpty().noneMatch(FenceRequest::hasFence);
+    }
+
     /** C keeps the first fence. With a second one at A, B could restart through C, commit with it, and then restart through A. */
     @Test
     void advertisesNoFenceWhoseWitnessesLackAnUnrevokedOne() {

@@ -76,6 +76,10 @@ public final class FenceOwner {
     private @Nullable WitnessedFence advertisedFence;
     private @Nullable CompletableFuture<Object> stopPreparation;
     private long revocationMillis;
+    private long updateMillis;
+    /** A replica that was cut off or paused hears its peers one by one, and must not fence those that answer last. */
+    private long nextFenceMillis = Long.MIN_VALUE;
+
     private boolean started;
 
     /** @param lostAddresses a live view of the nodes that an operator has declared lost */
@@ -103,6 +107,7 @@ public final class FenceOwner {
     /** Call it once the replica is trusted. It has no effect on a partition. */
     public void start() {
         started = !context.usesNodeEpochs();
+        updateMillis = context.getNowMillis();
         exchangeFences();
     }
 
@@ -194,6 +199,11 @@ public final class FenceOwner {
                 .count();
         boolean needed = silentCount > (membership.getVotersCount() >= RestartRule.MIN_VOTER_COUNT_TO_SKIP ? 1 : 0);
         boolean possible = Memberships.isMajority(membership, address -> !isSilent(address));
+        long nowMillis = context.getNowMillis();
+        if (!possible || nowMillis - updateMillis > SILENCE_DELAY_MILLIS) {
+            nextFenceMillis = nowMillis + SILENCE_DELAY_MILLIS;
+        }
+        updateMillis = nowMillis;
         WitnessedFence previous = advertisedFence;
         if (previous != null) {
             // Without a majority, a silent witness is probably restarting, and will witness the same fence again.
@@ -211,7 +221,7 @@ public final class FenceOwner {
         // A restart through the witnesses of one fence must learn of every other fence that is still in force.
         boolean overlapping = revokedFences.stream()
                 .noneMatch(fence -> Collections.disjoint(fence.getWitnessAddressesList(), witnessAddresses));
-        if (needed && possible && overlapping) {
+        if (needed && possible && overlapping && (nowMillis >= nextFenceMillis || stopPreparation != null)) {
             LOGGER.info("fencing the silent voters: {} witnesses={}", context.describeReplica(), witnessAddresses);
             advertisedFence = WitnessedFence.newBuilder()
                     .setFenceId(context.random().nextLong())
