@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. */
 public final class BufferedDocuments implements DocumentList {
+    /** Identifies this object in a cache, which must not keep it reachable. */
+    public final Object cacheToken = new Object();
+
     private final EntryBuffer.Selection selection;
     private final EntryLog log;
     private final int[] slotIndexes;

@@ -28,6 +28,11 @@ final class BufferSource implements PostingsSource {
     }
 
     @Override
+    public @Nullable Object getKey() {
+        return documents.getSummary() == null ? null : documents.cacheToken;
+    }
+
+    @Override
     public int getChunkCount() {
         return page.itemCount;
     }

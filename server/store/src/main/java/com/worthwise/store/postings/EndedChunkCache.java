@@ -2,33 +2,47 @@ package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers which chunks of some runs the newer ones among them end. A new entry replaces one with an equal slot. Thread-safe. */
+/**
+ * Remembers, for recently searched workspaces, which chunks of their immutable sources the newer ones among those end. A chunk that has
+ * ended stays so, which keeps the entry of a source useful while others come and go. A workspace replaces another with an equal slot. Thread-safe.
+ */
 final class EndedChunkCache {
-    /** An entry has at most 4 KiB of bits, and most have a tenth of that. */
+    /** A workspace has at most 4 KiB of bits, and most have a tenth of that. */
     private static final int BYTES_PER_SLOT = 2048;
 
-    private final AtomicReferenceArray<@Nullable CachedChunks> slots;
+    private final AtomicReferenceArray<@Nullable Ends> slots;
+    private final AtomicLong putCount = new AtomicLong();
 
-    private record CachedChunks(List<RunLocation.Key> runs, List<BitSet> endedChunks) {}
+    private record Ends(long putCount, Map<Object, BitSet> ordinalsBySource) {}
 
     EndedChunkCache(long capacityBytes) {
         slots = new AtomicReferenceArray<>(Math.clamp(capacityBytes / BYTES_PER_SLOT, 1, Integer.MAX_VALUE));
     }
 
-    /** Returns a set of ordinals for each of {@code runs}, all those of the workspace. Nobody may modify them. */
-    List<BitSet> getEndedChunks(
-            ByteString workspaceKey, List<RunLocation.Key> runs, Supplier<List<BitSet>> findEndedChunks) {
-        int slot = Math.floorMod(workspaceKey.asReadOnlyByteBuffer().getLong(), slots.length());
-        CachedChunks cached = slots.get(slot);
-        if (cached == null || !cached.runs.equals(runs)) {
-            cached = new CachedChunks(runs, findEndedChunks.get());
-            slots.set(slot, cached);
-        }
-        return cached.endedChunks;
+    /** A search must read this before it selects its layers. */
+    long getPutCount() {
+        return putCount.get();
+    }
+
+    /**
+     * Returns sets of ordinals by {@link PostingsSource#getKey}, which nobody may modify. It ignores those put after {@code startPutCount}: they
+     * can include chunks whose replacements are in a layer that the caller lacks.
+     */
+    Map<Object, BitSet> findEndedChunks(ByteString workspaceKey, long startPutCount) {
+        Ends ends = slots.get(getSlot(workspaceKey));
+        return ends == null || ends.putCount > startPutCount ? Map.of() : ends.ordinalsBySource;
+    }
+
+    void putEndedChunks(ByteString workspaceKey, Map<Object, BitSet> endedChunks) {
+        slots.set(getSlot(workspaceKey), new Ends(putCount.incrementAndGet(), endedChunks));
+    }
+
+    private int getSlot(ByteString workspaceKey) {
+        return Math.floorMod(workspaceKey.asReadOnlyByteBuffer().getLong(), slots.length());
     }
 }

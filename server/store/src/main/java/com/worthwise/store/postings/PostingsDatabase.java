@@ -101,9 +101,10 @@ public final class PostingsDatabase extends LayeredDatabase {
     public SearchKeywordsResponse.Builder searchWorkspace(SearchKeywordsRequest request, SearchDeadline deadline) {
         // The vector store counts the same search in the same cache, under the first bytes of the key.
         double logRate = context.cache.recordSearch(request.getWorkspaceKey().substring(1));
+        long startPutCount = context.endedChunks.getPutCount();
         try (WorkspaceLayers workspace = new WorkspaceLayers(context, layers, request.getWorkspaceKey(), null);
                 PostingsSearch search = new PostingsSearch(context, workspace, logRate, request, deadline)) {
-            return search.runSearch();
+            return search.runSearch(startPutCount);
         }
     }
 

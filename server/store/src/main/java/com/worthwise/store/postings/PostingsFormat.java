@@ -72,12 +72,12 @@ final class PostingsFormat implements ExtentFormat {
 
     @Override
     public int getMinSummaryDocumentCount() {
-        return 512;
+        return 48;
     }
 
     @Override
     public int getSummaryCost() {
-        return 10;
+        return 8;
     }
 
     /** A search may have to summarize the whole buffer. */

@@ -56,9 +56,10 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         termPages = new SectionReader(context, pageLogRate);
     }
 
-    SearchKeywordsResponse.Builder runSearch() {
+    /** {@code startPutCount} is as in {@link EndedChunkCache#findEndedChunks}. */
+    SearchKeywordsResponse.Builder runSearch(long startPutCount) {
         postings.readSections();
-        List<BitSet> endedChunks = postings.findEndedChunks();
+        List<BitSet> endedChunks = postings.findEndedChunks(startPutCount);
         List<ChunkSource> chunkSources = new ArrayList<>();
         for (int index = 0; index < postings.sources.size(); index++) {
             PostingsSource source = postings.sources.get(index);

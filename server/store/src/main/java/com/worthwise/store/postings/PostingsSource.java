@@ -10,6 +10,10 @@ sealed interface PostingsSource permits BufferSource, RunSource {
     /** Higher for each older layer. */
     int getLayerIndex();
 
+    /** Returns an identifier that later searches see too, or null if the source exists for this search only. */
+    @Nullable
+    Object getKey();
+
     int getChunkCount();
 
     int getPageCount();

@@ -51,6 +51,11 @@ final class RunSource implements PostingsSource {
     }
 
     @Override
+    public Object getKey() {
+        return location.getKey();
+    }
+
+    @Override
     public int getChunkCount() {
         return location.getChunkCount();
     }

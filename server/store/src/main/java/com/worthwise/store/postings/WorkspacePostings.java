@@ -11,9 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of one searched workspace, and which of their chunks are live. For one thread. */
@@ -36,16 +36,15 @@ final class WorkspacePostings implements AutoCloseable {
     /** For each layer, the index after its last source. */
     private final IntArrayList layerEnds = new IntArrayList();
 
-    private final List<RunLocation.Key> runKeys = new ArrayList<>();
     private final boolean exact;
-    private long storedChunkCount;
+    private long chunkCount;
 
     /** Requests the sections that every search needs. {@link #readSections} must follow. */
     WorkspacePostings(PostingsContext context, WorkspaceLayers workspace, double logRate) {
         this.context = context;
         this.workspace = workspace;
         reader = new SectionReader(context, logRate);
-        long chunkCount = 0;
+
         for (BufferedDocuments documents : workspace.bufferedDocuments) {
             sources.add(new BufferSource(layerEnds.size(), documents));
             layerEnds.add(sources.size());
@@ -56,15 +55,14 @@ final class WorkspacePostings implements AutoCloseable {
         for (Segment.ExtentRange range : workspace.ranges) {
             runsByLayer.add(RunLocation.listRuns(range));
             for (RunLocation run : runsByLayer.getLast()) {
-                storedChunkCount += run.getChunkCount();
+                chunkCount += run.getChunkCount();
                 pagesBytes += run.getPagesBytes();
             }
         }
-        exact = chunkCount + storedChunkCount <= MAX_EXACT_CHUNK_COUNT && pagesBytes <= MAX_EXACT_PAGES_BYTES;
+        exact = chunkCount <= MAX_EXACT_CHUNK_COUNT && pagesBytes <= MAX_EXACT_PAGES_BYTES;
         for (List<RunLocation> runs : runsByLayer) {
             for (RunLocation run : runs) {
                 sources.add(new RunSource(layerEnds.size(), workspace.workspaceKey, run, exact, reader));
-                runKeys.add(run.getKey());
             }
             layerEnds.add(sources.size());
         }
@@ -74,39 +72,44 @@ final class WorkspacePostings implements AutoCloseable {
         reader.readRequestedSections();
     }
 
-    /** Returns the ordinals of the ended chunks of each source, or null if the workspace is too large. */
+    /** Returns the ordinals of the ended chunks of each source, or null if the workspace is too large. See {@link EndedChunkCache#findEndedChunks}. */
     @Nullable
-    List<BitSet> findEndedChunks() {
+    List<BitSet> findEndedChunks(long startPutCount) {
         if (!exact) {
             return null;
         }
-        int bufferCount = workspace.bufferedDocuments.size();
-        Supplier<List<BitSet>> findStoredEnds = () -> {
-            List<BitSet> ended =
-                    Stream.generate(BitSet::new).limit(sources.size()).toList();
-            markEndedChunks(bufferCount, sources.size(), ended);
-            return ended.subList(bufferCount, ended.size());
-        };
-        List<BitSet> storedEnds = workspace.ranges.size() < 2 || storedChunkCount < MIN_CACHED_CHUNK_COUNT
-                ? findStoredEnds.get()
-                : context.endedChunks.getEndedChunks(workspace.workspaceKey, runKeys, findStoredEnds);
-        if (bufferCount == 0) {
-            return storedEnds;
-        }
+        boolean cached = layerEnds.size() > 1 && chunkCount >= MIN_CACHED_CHUNK_COUNT;
+        Map<Object, BitSet> knownEnds =
+                cached ? context.endedChunks.findEndedChunks(workspace.workspaceKey, startPutCount) : Map.of();
         List<BitSet> endedChunks = new ArrayList<>(sources.size());
-        for (int index = 0; index < sources.size(); index++) {
-            endedChunks.add(new BitSet());
-            if (index >= bufferCount) {
-                endedChunks.getLast().or(storedEnds.get(index - bufferCount));
+        BitSet unknownLayers = new BitSet();
+        BitSet transientLayers = new BitSet();
+        for (PostingsSource source : sources) {
+            Object key = cached ? source.getKey() : null;
+            BitSet known = key == null ? null : knownEnds.get(key);
+            endedChunks.add(known == null ? new BitSet() : (BitSet) known.clone());
+            if (known == null) {
+                (key == null ? transientLayers : unknownLayers).set(source.getLayerIndex());
             }
         }
-        markEndedChunks(0, bufferCount, endedChunks);
+        if (!unknownLayers.isEmpty()) {
+            markEndedChunks(unknownLayers, transientLayers, endedChunks);
+            Map<Object, BitSet> ends = new HashMap<>();
+            for (int index = 0; index < sources.size(); index++) {
+                Object key = sources.get(index).getKey();
+                if (key != null) {
+                    ends.put(key, (BitSet) endedChunks.get(index).clone());
+                }
+            }
+            context.endedChunks.putEndedChunks(workspace.workspaceKey, ends);
+        }
+        markEndedChunks(transientLayers, new BitSet(), endedChunks);
         return endedChunks;
     }
 
     /** Requests the pages of the layers before {@code layerIndex} that can have {@code documentHash}. */
     void requestNewerPages(int layerIndex, long documentHash, SectionReader pageReader) {
-        for (int newerIndex = 0; newerIndex < layerIndex; newerIndex++) {
+        for (int newerIndex = 0; newerIndex < layerIndex && !exact; newerIndex++) {
             PostingsSource source = sources.get(findSourceIndex(newerIndex, documentHash));
             source.requestPage(source.findPageByHash(documentHash), pageReader);
         }
@@ -144,10 +147,16 @@ final class WorkspacePostings implements AutoCloseable {
         reader.close();
     }
 
-    /** Marks the chunks that the documents of the sources from {@code startIndex} up to {@code endIndex} end. */
-    private void markEndedChunks(int startIndex, int endIndex, List<BitSet> endedChunks) {
-        for (PostingsSource source : sources.subList(startIndex, endIndex)) {
-            for (int layerIndex = source.getLayerIndex() + 1; layerIndex < layerEnds.size(); layerIndex++) {
+    /** Marks the ended chunks for each pair of layers of which one is in {@code includedLayers}, and none in {@code excludedLayers}. */
+    private void markEndedChunks(BitSet includedLayers, BitSet excludedLayers, List<BitSet> endedChunks) {
+        for (PostingsSource source : sources) {
+            int newerIndex = source.getLayerIndex();
+            for (int layerIndex = newerIndex + 1; layerIndex < layerEnds.size(); layerIndex++) {
+                if (excludedLayers.get(newerIndex)
+                        || excludedLayers.get(layerIndex)
+                        || !(includedLayers.get(newerIndex) || includedLayers.get(layerIndex))) {
+                    continue;
+                }
                 for (int pageIndex = 0; pageIndex < source.getPageCount(); pageIndex++) {
                     DocumentPage page = source.getPage(pageIndex);
                     for (int index = 0; index < page.documents.getDocumentCount(); index++) {

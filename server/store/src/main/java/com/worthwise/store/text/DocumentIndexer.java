@@ -23,13 +23,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the postings of documents to the batch that writes their rows. Of a change, it analyzes only the chunks that are new. */
 final class DocumentIndexer {
+    private static final int MAX_READ_DOCUMENT_COUNT = 32;
+
     private final PostingsDatabase database;
     private final Counter indexedChunks;
 
@@ -89,36 +93,53 @@ final class DocumentIndexer {
         reader.readBatch();
     }
 
-    /** The database must still have the rows that {@code change} replaces, and their postings. */
-    void indexChange(DocumentChange change, WriteBatch mutations) {
-        if (change.isTombstone()) {
-            PostingsChanges.deleteDocument(mutations, change.key(), change.getPreviousChunkCount());
-            return;
+    /** The database must still have the rows that {@code changes} replace, and their postings. */
+    void indexChanges(List<DocumentChange> changes, WriteBatch mutations) {
+        List<DocumentChange> lackingText = new ArrayList<>();
+        for (DocumentChange change : changes) {
+            if (change.isTombstone()) {
+                PostingsChanges.deleteDocument(mutations, change.key(), change.getPreviousChunkCount());
+            } else if (!tryIndexChange(change, getCarriedText(change.change()), mutations)) {
+                lackingText.add(change);
+            }
         }
+        for (int start = 0; start < lackingText.size(); start += MAX_READ_DOCUMENT_COUNT) {
+            List<DocumentChange> part =
+                    lackingText.subList(start, Math.min(lackingText.size(), start + MAX_READ_DOCUMENT_COUNT));
+            Iterator<byte @Nullable []> rows = database.getValues(
+                            TextStore.TEXTS,
+                            part.stream()
+                                    .flatMap(DocumentIndexer::listOmittedRowKeys)
+                                    .toList())
+                    .iterator();
+            part.forEach(change -> tryIndexChange(change, completeText(change, rows), mutations));
+        }
+    }
+
+    private static DocumentText getCarriedText(Change change) {
+        TextDelta delta = change.hasDelta() ? change.getDelta() : null;
+        return new DocumentText(
+                new ChunkList(change.getHeader().getChunkList()),
+                change.hasPageText() && !omitsLiterals(change) ? new PageText(change.getPageText()) : null,
+                delta);
+    }
+
+    /** Returns false, and adds nothing, if {@code text} lacks a chunk that must be analyzed. */
+    private boolean tryIndexChange(DocumentChange change, DocumentText text, WriteBatch mutations) {
         Change next = change.change();
-        ChunkList chunkList = new ChunkList(next.getHeader().getChunkList());
-        TextDelta delta = next.hasDelta() ? next.getDelta() : null;
-        boolean hasBase = next.hasPageText() && (delta == null || delta.hasLiterals());
-        KeywordDocument document = new KeywordDocument(
-                next.getKey(),
-                next.getVersion(),
-                TextLayout.selectMetadata(next),
-                new DocumentText(chunkList, hasBase ? new PageText(next.getPageText()) : null, delta));
+        ChunkList chunkList = text.getChunks();
+        KeywordDocument document =
+                new KeywordDocument(next.getKey(), next.getVersion(), TextLayout.selectMetadata(next), text);
         List<KeywordDocument.Chunk> chunks = document.listChunks();
         Set<ChunkHash> indexedHashes = findIndexedHashes(change, chunkList, chunks);
         int keptCount = 0;
-        boolean lacksText = false;
+
         for (int index = 0; index < chunkList.getChunkCount(); index++) {
             if (indexedHashes.contains(chunkList.getHash(index))) {
                 keptCount++;
-            } else {
-                lacksText |= !document.text().canReadChunk(index);
+            } else if (!text.canReadChunk(index)) {
+                return false;
             }
-        }
-        if (lacksText) {
-            document = new KeywordDocument(
-                    next.getKey(), next.getVersion(), document.metadata(), completeText(change, chunkList));
-            chunks = document.listChunks();
         }
         indexedChunks.increment(PostingsChanges.putDocument(
                 mutations,
@@ -126,6 +147,7 @@ final class DocumentIndexer {
                 chunks,
                 chunk -> !chunk.hash().isEmpty() && indexedHashes.contains(ChunkHash.fromBytes(chunk.hash())),
                 change.getPreviousChunkCount() - keptCount));
+        return true;
     }
 
     /** Returns hashes whose postings stay valid. It reads nothing, so it can omit some if the feed does not describe the previous document. */
@@ -173,20 +195,27 @@ final class DocumentIndexer {
                                 .equals(change.change().getHeader().getTitle());
     }
 
-    /** Returns the text of {@code change}, with the stored base or delta in place of one that the feed omits. */
-    private DocumentText completeText(DocumentChange change, ChunkList chunkList) {
+    private static boolean omitsLiterals(Change change) {
+        return change.hasDelta() && !change.getDelta().hasLiterals();
+    }
+
+    private static Stream<byte[]> listOmittedRowKeys(DocumentChange change) {
+        return Stream.concat(
+                change.change().hasPageText() ? Stream.empty() : Stream.of(change.key()),
+                omitsLiterals(change.change()) ? Stream.of(TextDeltas.createRowKey(change.key())) : Stream.empty());
+    }
+
+    /** Returns the whole text of {@code change}. The next {@code rows} are those of its {@link #listOmittedRowKeys}. */
+    private DocumentText completeText(DocumentChange change, Iterator<byte @Nullable []> rows) {
         Change next = change.change();
-        ByteString base = next.getPageText();
-        if (!next.hasPageText()) {
-            TextRow head = DocumentReader.requireRow(BaseRows.findRow(database, change.key()));
-            base = DocumentReader.requireRow(BaseRows.joinBase(database, change.key(), head))
-                    .content();
-        }
-        TextDelta delta = next.hasDelta() ? next.getDelta() : null;
-        if (delta != null && !delta.hasLiterals()) {
-            delta = DocumentReader.requireRow(BaseRows.findRow(database, TextDeltas.createRowKey(change.key())))
-                    .parseDelta();
-        }
-        return new DocumentText(chunkList, new PageText(base), delta);
+        ByteString base = next.hasPageText()
+                ? next.getPageText()
+                : DocumentReader.requireRow(
+                                BaseRows.joinBase(database, change.key(), DocumentReader.parseRow(rows.next())))
+                        .content();
+        TextDelta delta = omitsLiterals(next)
+                ? DocumentReader.parseRow(rows.next()).parseDelta()
+                : next.hasDelta() ? next.getDelta() : null;
+        return new DocumentText(new ChunkList(next.getHeader().getChunkList()), new PageText(base), delta);
     }
 }

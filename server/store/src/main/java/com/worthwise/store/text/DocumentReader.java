@@ -76,7 +76,7 @@ final class DocumentReader {
         batchBytes = 0;
     }
 
-    private static TextRow parseRow(byte @Nullable [] row) {
+    static TextRow parseRow(byte @Nullable [] row) {
         return TextRow.parseRow(requireRow(row));
     }
 

@@ -14,6 +14,8 @@ import com.worthwise.store.VerificationReport;
 import com.worthwise.store.postings.PostingsChanges;
 import com.worthwise.store.postings.PostingsDatabase;
 import com.worthwise.store.postings.PostingsSnapshot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The store of a text replica: its rows, and the postings that are written with them. */
@@ -48,13 +50,16 @@ final class SearchableTextStore implements Store {
             PostingsChanges.deleteWorkspace(mutations, workspaceKey);
             backfill.recordWorkspaceDeletion(workspaceKey);
         }
+        List<ChangeBatch.DocumentChange> coveredChanges =
+                new ArrayList<>(batch.changes().size());
         for (ChangeBatch.DocumentChange change : batch.changes()) {
             if (database.getCoverage().coversDocument(change.change().getKey())) {
-                indexer.indexChange(change, mutations);
+                coveredChanges.add(change);
             } else {
                 backfill.recordChange(change.change().getKey());
             }
         }
+        indexer.indexChanges(coveredChanges, mutations);
         return () -> {};
     }
 

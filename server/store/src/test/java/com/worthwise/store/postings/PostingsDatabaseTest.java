@@ -93,12 +93,12 @@ class PostingsDatabaseTest {
 
     /** The smallest budget cuts runs at 256 chunks, and the largest gives buffers a summary. */
     @ParameterizedTest
-    @CsvSource({"1, 8192, 0", "2, 60000, 100000", "3, 60000, 0", "4, 4000000, 10000000"})
+    @CsvSource({"1, 8192, 0", "2, 60000, 100000", "3, 60000, 0", "4, 4000000, 10000000", "5, 300000, 0"})
     void scoresEqualAPlainScanThroughEditsMergesAndCrashes(long seed, long heapBytes, long cacheBytes) {
         random = new SplittableRandom(seed);
         startNode(heapBytes, cacheBytes);
         for (int round = 0; round < 40; round++) {
-            for (int count = random.nextInt(400); count > 0; count--) {
+            for (int count = random.nextInt(random.nextBoolean() ? 30 : 600); count > 0; count--) {
                 editPage(
                         random.nextInt(5) > 0
                                 ? createKey("large", random.nextInt(900))
@@ -154,6 +154,17 @@ class PostingsDatabaseTest {
 
         assertSearchEqualsScan("large", "u1", 1000, false);
         assertSearchEqualsScan("large", "rare", 50, false);
+    }
+
+    @Test
+    void searchIgnoresTheEndedChunksOfOneThatStartedLater() {
+        EndedChunkCache cache = new EndedChunkCache(0);
+        ByteString workspaceKey = Keys.createWorkspaceKey("w");
+        long startPutCount = cache.getPutCount();
+        cache.putEndedChunks(workspaceKey, Map.of("run", new BitSet()));
+
+        assertThat(cache.findEndedChunks(workspaceKey, startPutCount)).isEmpty();
+        assertThat(cache.findEndedChunks(workspaceKey, cache.getPutCount())).containsKey("run");
     }
 
     @Test
