@@ -20,13 +20,13 @@ final class BestChunkFinder {
     /** Terms lead, the rarest first, as long as they have at most this many postings together. */
     private static final int MAX_EXACT_POSTING_COUNT = 200_000;
     /** The same for terms that are not common. */
-    private static final int MAX_LEADING_POSTING_COUNT = 1_500_000;
+    private static final int MAX_LEADING_POSTING_COUNT = 4_000_000;
     /** A term is common if it is in more than the chunks divided by this. */
-    private static final int COMMON_TERM_DIVISOR = 16;
+    static final int COMMON_TERM_DIVISOR = 32;
 
-    private static final int MIN_TIER_SIZE = 1024;
-    private static final int POOL_FACTOR = 2;
-    private static final double MAX_LATE_SHARE = 0.03;
+    private static final int MIN_TIER_SIZE = 256;
+    private static final int POOL_FACTOR = 4;
+    private static final double MAX_LATE_SHARE = 0.07;
     private static final double BOUND_SHARE = 1;
     private static final int RESCORE_COST = 64;
     /** One check of a chunk by the storage costs as much as this many chunks of a check of all. */
@@ -105,7 +105,7 @@ final class BestChunkFinder {
         int tierSize = otherTerms.length == 0 ? 2 * count : Math.max(MIN_TIER_SIZE, 8 * count);
         int poolSize = chunkCount <= TermRun.MAX_COMPACT_CHUNK_COUNT
                 ? 2 * tierSize
-                : Math.max(MIN_TIER_SIZE, POOL_FACTOR * tierSize);
+                : POOL_FACTOR * Math.max(MIN_TIER_SIZE, tierSize);
         long[] pool = collectChunks(leadingTerms, poolSize, Long.MAX_VALUE);
         int poolEnd = pool.length;
         long rankedCount = 0;

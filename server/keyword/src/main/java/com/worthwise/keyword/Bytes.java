@@ -7,6 +7,9 @@ import java.nio.ByteOrder;
 
 /** Reads little-endian numbers at absolute offsets, whatever the byte order and the class of the buffer. */
 final class Bytes {
+    /** The valid bits of {@link #getBits}. */
+    static final int LOADED_BITS = 57;
+
     private static final VarHandle LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle CHARS = MethodHandles.byteBufferViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);

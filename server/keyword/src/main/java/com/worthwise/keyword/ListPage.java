@@ -21,8 +21,10 @@ final class ListPage {
     /** A page ends with the first window that gives it this many postings. */
     static final int TARGET_POSTING_COUNT = 24_576;
 
-    /** Buckets have from this many postings to twice as many, on average. */
+    /** Buckets have from this many postings to twice as many, on average, if the term is common. */
     private static final int MIN_BUCKET_POSTING_COUNT = 16;
+    /** The same for other terms. Those are scanned, and the end of each bucket is a mispredicted branch. */
+    private static final int MIN_SCANNED_BUCKET_POSTING_COUNT = 64;
 
     private static final int TRAILER_BYTES = Integer.BYTES + 2 * Character.BYTES + TermRun.CHECKSUM_BYTES;
 
@@ -64,37 +66,55 @@ final class ListPage {
         return Bytes.getChar(page, impactsOffset + impactIndex * Character.BYTES);
     }
 
-    /** Returns the impact of the chunk with {@code ordinal}, which is not before the page, or 0 if it lacks the term. */
-    char findImpact(int ordinal) {
-        int bucket = (ordinal - firstOrdinal) >>> lowBitCount;
-        if (bucket >= bucketCount) {
-            return 0;
-        }
+    /**
+     * Returns the range of postings that can have {@code ordinal}, which is not before the page: the first index in the high half, and
+     * the count in the low one.
+     */
+    int findBucket(int ordinal) {
+        int bucket = Math.min(bucketCount, (ordinal - firstOrdinal) >>> lowBitCount);
         int start = getBucketStart(bucket);
-        int count = getBucketStart(bucket + 1) - start;
-        if (count == 0) {
-            return 0;
-        }
+        return start << Character.SIZE | (getBucketStart(Math.min(bucketCount, bucket + 1)) - start);
+    }
+
+    /** Returns the half of {@code range}, which has the form of {@link #findBucket}, that can have {@code ordinal}. */
+    int halveRange(int range, int ordinal) {
+        int half = (char) range / 2;
         int lowMask = (1 << lowBitCount) - 1;
-        int lowBits = ordinal & lowMask;
-        for (; count > 1; count -= count / 2) {
-            start += (getPosting(start + count / 2) & lowMask) <= lowBits ? count / 2 : 0;
+        // All ones if the middle is above the ordinal. A branch would be mispredicted, and wait for the load.
+        int above = ((ordinal & lowMask) - (getPosting((range >>> Character.SIZE) + half) & lowMask)) >> 31;
+        return range + ((half & ~above) << Character.SIZE) - half;
+    }
+
+    /** Returns the impact of the chunk with {@code ordinal} in {@code range}, or 0 if it lacks the term. */
+    char findImpact(int range, int ordinal) {
+        int remainder = range;
+        while ((char) remainder > 1) {
+            remainder = halveRange(remainder, ordinal);
         }
-        int posting = getPosting(start);
-        return (posting & lowMask) == lowBits ? getImpact(posting >>> lowBitCount) : 0;
+        int posting = getPosting(remainder >>> Character.SIZE);
+        boolean found = (char) remainder == 1 && ((posting ^ ordinal) & ((1 << lowBitCount) - 1)) == 0;
+        return found ? getImpact(posting >>> lowBitCount) : 0;
     }
 
     /** Adds the postings of the window at {@code windowStart}, which is not before the page. {@code scores} are those of the impacts. */
     void addScores(int windowStart, int[] scores, ScoreWindow window) {
         int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
         int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
-        int lowMask = (1 << lowBitCount) - 1;
         for (int bucket = firstBucket; bucket < endBucket; bucket++) {
-            int highBits = (bucket - firstBucket) << lowBitCount;
-            for (int index = getBucketStart(bucket), end = getBucketStart(bucket + 1); index < end; index++) {
-                int posting = getPosting(index);
-                window.addScore(highBits | (posting & lowMask), scores[posting >>> lowBitCount]);
-            }
+            addBucket(bucket, (bucket - firstBucket) << lowBitCount, scores, window);
+        }
+    }
+
+    private void addBucket(int bucket, int highBits, int[] scores, ScoreWindow window) {
+        ByteBuffer bytes = page;
+        int width = postingBits;
+        int shift = lowBitCount;
+        int lowMask = (1 << shift) - 1;
+        int impactMask = (1 << (width - shift)) - 1;
+        int endOffset = getBucketStart(bucket + 1) * width;
+        for (int bitOffset = getBucketStart(bucket) * width; bitOffset < endOffset; bitOffset += width) {
+            int posting = (int) Bytes.getBits(bytes, bitOffset);
+            window.addScore(highBits | (posting & lowMask), scores[(posting >>> shift) & impactMask]);
         }
     }
 
@@ -136,8 +156,10 @@ final class ListPage {
             }
             int firstOrdinal = getWindowStart(postings.ordinals[0]);
             int span = postings.ordinals[postings.count - 1] - firstOrdinal + 1;
-            int lowBitCount =
-                    Math.min(WINDOW_BITS, Bytes.countBits((long) MIN_BUCKET_POSTING_COUNT * span / postings.count));
+            long bucketPostingCount = postings.count > span / BestChunkFinder.COMMON_TERM_DIVISOR
+                    ? MIN_BUCKET_POSTING_COUNT
+                    : MIN_SCANNED_BUCKET_POSTING_COUNT;
+            int lowBitCount = Math.min(WINDOW_BITS, Bytes.countBits(bucketPostingCount * span / postings.count));
             int postingBits = lowBitCount + Bytes.countBits(impacts.size() - 1);
             for (int index = 0; index < postings.count; index++) {
                 long impactIndex = impactNumbers[postings.impacts[index]] - 1L;

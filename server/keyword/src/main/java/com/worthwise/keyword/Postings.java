@@ -9,6 +9,15 @@ import org.apache.lucene.util.SmallFloat;
  * frequency in the high byte, and in the low one the chunk's <em>norm</em>, which is its length rounded as Lucene does.
  */
 final class Postings {
+    /** Nearly all chunks are shorter. */
+    private static final byte[] NORMS_BY_LENGTH = new byte[1024];
+
+    static {
+        for (int length = 0; length < NORMS_BY_LENGTH.length; length++) {
+            NORMS_BY_LENGTH[length] = SmallFloat.intToByte4(length);
+        }
+    }
+
     int[] ordinals;
     char[] impacts;
     int count;
@@ -19,7 +28,7 @@ final class Postings {
     }
 
     static int encodeNorm(int length) {
-        return Byte.toUnsignedInt(SmallFloat.intToByte4(length));
+        return Byte.toUnsignedInt(length < NORMS_BY_LENGTH.length ? NORMS_BY_LENGTH[length] : SmallFloat.intToByte4(length));
     }
 
     static char createImpact(int frequency, int norm) {

@@ -156,12 +156,27 @@ sealed interface TermList {
 
         @Override
         public void findImpacts(int[] ordinals, int start, int end, char[] impacts) {
-            int pageIndex = -1;
-            for (int index = start; index < end; index++) {
-                while (firstOrdinals[pageIndex + 1] <= ordinals[index]) {
+            int first = start;
+            for (; first < end && ordinals[first] < firstOrdinals[0]; first++) {
+                impacts[first] = 0;
+            }
+            // Each step is taken for all ordinals, so that their cache misses overlap.
+            ListPage[] ordinalPages = new ListPage[end - first];
+            int[] ranges = new int[ordinalPages.length];
+            for (int index = 0, pageIndex = 0; index < ranges.length; index++) {
+                while (firstOrdinals[pageIndex + 1] <= ordinals[first + index]) {
                     pageIndex++;
                 }
-                impacts[index] = pageIndex < 0 ? 0 : getPage(pageIndex).findImpact(ordinals[index]);
+                ordinalPages[index] = getPage(pageIndex);
+            }
+            for (int index = 0; index < ranges.length; index++) {
+                ranges[index] = ordinalPages[index].findBucket(ordinals[first + index]);
+            }
+            for (int index = 0; index < ranges.length; index++) {
+                ranges[index] = ordinalPages[index].halveRange(ranges[index], ordinals[first + index]);
+            }
+            for (int index = 0; index < ranges.length; index++) {
+                impacts[first + index] = ordinalPages[index].findImpact(ranges[index], ordinals[first + index]);
             }
         }
 

@@ -82,14 +82,7 @@ final class TermPage {
         }
         postings.ensureCapacity(count);
         postings.count = count;
-        int lowBitCount = getRiceParameter(chunkCount, count);
-        int ordinal = -1;
-        for (int index = 0; index < count; index++) {
-            ordinal += 1 + reader.readRice(lowBitCount);
-            postings.ordinals[index] = ordinal;
-            postings.impacts[index] =
-                    Postings.createImpact(reader.readGamma(), normBits == 0 ? 0 : (int) reader.readBits(normBits));
-        }
+        reader.readPostings(postings, getRiceParameter(chunkCount, count), normBits);
         if (termIndex + 1 == termCount) {
             termIndex++;
         } else if ((termIndex + 1) % GROUP_SIZE == 0) {

@@ -26,6 +26,14 @@ public final class EncodedData {
     private static final ByteString DATA_URI_MARKER = ByteString.copyFromUtf8(";base64,");
     private static final ByteString SPACE = ByteString.copyFromUtf8(" ");
 
+    private static final boolean[] BASE64_CHARACTERS = new boolean[256];
+
+    static {
+        for (int value = 0; value < 0x80; value++) {
+            BASE64_CHARACTERS[value] = Character.isLetterOrDigit(value) || "+/-_".indexOf(value) >= 0;
+        }
+    }
+
     private EncodedData() {}
 
     /**
@@ -173,11 +181,6 @@ public final class EncodedData {
 
     /** Includes the two characters of the URL-safe alphabet. */
     private static boolean isBase64Character(byte value) {
-        int lowerCase = value | 0x20;
-        return (lowerCase >= 'a' && lowerCase <= 'z')
-                || (value >= '/' && value <= '9')
-                || value == '+'
-                || value == '-'
-                || value == '_';
+        return BASE64_CHARACTERS[value & 0xFF];
     }
 }

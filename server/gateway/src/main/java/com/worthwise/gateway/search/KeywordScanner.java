@@ -48,7 +48,7 @@ final class KeywordScanner implements ShardScanner {
 
     @Override
     public boolean prefersShortScans() {
-        return false;
+        return !query.isExact();
     }
 
     @Override

@@ -42,8 +42,8 @@ final class TermRunBenchmark {
     private static final int PART_CHUNK_COUNT = 65_536;
     private static final int QUERY_COUNT = 300;
     private static final long WARMUP_NANOS = 3_000_000_000L;
-    /** What a hybrid search with the default {@code top_k} requests. */
-    private static final int CANDIDATE_COUNT = 49;
+    /** What a hybrid search with the default {@code top_k} requests from each of four shards. */
+    private static final int CANDIDATE_COUNT = 22;
 
     private final List<StoredRun> runs = new ArrayList<>();
     private final List<String> queryTexts = new ArrayList<>();
