@@ -17,23 +17,30 @@ import java.util.stream.IntStream;
  * have few postings, or if all are frequent.
  */
 final class BestChunkFinder {
-    /** Terms lead, the rarest first, as long as they have at most this many postings together. */
-    private static final int MAX_EXACT_POSTING_COUNT = 200_000;
-    /** The same for terms that are not common. */
-    private static final int MAX_LEADING_POSTING_COUNT = 4_000_000;
     /** A term is common if it is in more than the chunks divided by this. */
     static final int COMMON_TERM_DIVISOR = 32;
+    /** A search is exact if even its rarest term is in more than the chunks divided by this. */
+    private static final int FALLBACK_DIVISOR = 16;
+    /** Terms lead, the rarest first, as long as they have at most this many postings together. */
+    private static final int MAX_EXACT_POSTING_COUNT = 100_000;
+    /** The same for terms that are not common. */
+    private static final int MAX_LEADING_POSTING_COUNT = 4_000_000;
 
+    /** The first tier is expected to have this many selected chunks, and this many for each result. */
     private static final int MIN_TIER_SIZE = 256;
+
+    private static final int TIER_SIZE_PER_RESULT = 8;
+    /** The first scan keeps this many times the first tier, because a further scan costs much more than a larger pool. */
     private static final int POOL_FACTOR = 4;
-    private static final double MAX_LATE_SHARE = 0.07;
-    private static final double BOUND_SHARE = 1;
-    private static final int RESCORE_COST = 64;
-    /** One check of a chunk by the storage costs as much as this many chunks of a check of all. */
-    private static final int CHECK_COST = 128;
 
     private static final int MAX_POOL_GROWTH = 16;
     private static final int MAX_POOL_SIZE = 1 << 18;
+    /** The search has converged if at most this share of its results comes from the lower half of the tiers. */
+    private static final double MAX_LATE_SHARE = 0.07;
+    /** Further terms lead once the lookups so far, times this, exceed the postings of the next term. */
+    private static final int LOOKUP_COST = 64;
+    /** One chunk of a tier costs as much as this many chunks of {@link SearchStorage#selectAllChunks}. */
+    private static final int TIER_CHUNK_COST = 128;
 
     private final List<SourcePostings> sources;
     private final SearchStorage storage;
@@ -47,6 +54,8 @@ final class BestChunkFinder {
     private final long chunkCount;
     private int leadingCount;
     private boolean restricted;
+    /** The allowed chunks for each one that the storage selects, as far as that is known before a scan. */
+    private double checksPerSelection = 1;
 
     /** {@code includesAllAllowed} is that of {@link SourcePostings#collectChunks}. */
     BestChunkFinder(
@@ -71,18 +80,37 @@ final class BestChunkFinder {
 
     List<ScoredChunk> findChunks(boolean exact) {
         leadingCount = exact ? termIndexes.length : countInitialLeadingTerms();
+        boolean scansMuch = Arrays.stream(matchCounts).sum() > MAX_EXACT_POSTING_COUNT;
+        if (scansMuch && countAllowedChunks() == chunkCount) {
+            checksPerSelection = ChunkSelection.sampleChecksPerSelection(sources, storage);
+            restrictIfSelective(checksPerSelection);
+        }
         while (true) {
-            ChunkSelection selection = new ChunkSelection(sources, storage, count);
+            ChunkSelection selection = new ChunkSelection(sources, storage, count, checksPerSelection);
             if (tryFillSelection(selection)) {
                 return selection.listChunks();
             }
         }
     }
 
+    /** Returns true if it has restricted the allowed chunks to those that the storage selects. */
+    private boolean restrictIfSelective(double checkCount) {
+        if (restricted || checkCount < 4 || checkCount * MIN_TIER_SIZE * TIER_CHUNK_COST < chunkCount) {
+            return false;
+        }
+        restricted = true;
+        checksPerSelection = 1;
+        sources.forEach(SourcePostings::restrictToSelectedChunks);
+        leadingCount = Math.max(leadingCount, countInitialLeadingTerms());
+        return true;
+    }
+
+    private long countAllowedChunks() {
+        return sources.stream().mapToLong(SourcePostings::countAllowedChunks).sum();
+    }
+
     private int countInitialLeadingTerms() {
-        long allowedCount =
-                sources.stream().mapToLong(SourcePostings::countAllowedChunks).sum();
-        if (includesAllAllowed || allowedCount <= POOL_FACTOR * MIN_TIER_SIZE) {
+        if (includesAllAllowed || countAllowedChunks() <= MAX_EXACT_POSTING_COUNT / 16) {
             return termIndexes.length;
         }
         long postingCount = 0;
@@ -91,7 +119,7 @@ final class BestChunkFinder {
             postingCount += matchCount;
             boolean common = matchCount > chunkCount / COMMON_TERM_DIVISOR;
             if (postingCount > (common ? MAX_EXACT_POSTING_COUNT : MAX_LEADING_POSTING_COUNT)) {
-                return index == 0 && common ? termIndexes.length : Math.max(1, index);
+                return index == 0 && matchCount > chunkCount / FALLBACK_DIVISOR ? termIndexes.length : Math.max(1, index);
             }
         }
         return termIndexes.length;
@@ -102,18 +130,20 @@ final class BestChunkFinder {
         int[] leadingTerms = Arrays.copyOf(termIndexes, leadingCount);
         int[] otherTerms = Arrays.copyOfRange(termIndexes, leadingCount, termIndexes.length);
         long otherMaxScore = sumMaxScores(leadingCount);
-        int tierSize = otherTerms.length == 0 ? 2 * count : Math.max(MIN_TIER_SIZE, 8 * count);
-        int poolSize = chunkCount <= TermRun.MAX_COMPACT_CHUNK_COUNT
-                ? 2 * tierSize
-                : POOL_FACTOR * Math.max(MIN_TIER_SIZE, tierSize);
-        long[] pool = collectChunks(leadingTerms, poolSize, Long.MAX_VALUE);
+        int tierSize = (int) Math.min(
+                MAX_POOL_SIZE,
+                checksPerSelection
+                        * (otherTerms.length == 0 ? 2 * count : Math.max(MIN_TIER_SIZE, TIER_SIZE_PER_RESULT * count)));
+        int poolSize = Math.min(MAX_POOL_SIZE, POOL_FACTOR * tierSize);
+        ChunkPool chunks = collectChunks(leadingTerms, poolSize, Long.MAX_VALUE);
+ long[] pool = chunks.listKeys();
         int poolEnd = pool.length;
         long rankedCount = 0;
         while (true) {
             long[] tier = Arrays.copyOfRange(pool, Math.max(0, poolEnd - tierSize), poolEnd);
             poolEnd -= tier.length;
             rankedCount += tier.length;
-            boolean exhausted = poolEnd == 0 && pool.length < poolSize;
+            boolean exhausted = poolEnd == 0 && chunks.isComplete();
             selection.addChunks(addScores(tier, otherTerms, selection.getMinKey() - (otherMaxScore << Integer.SIZE)));
             if (otherTerms.length == 0 && (exhausted || selection.isFull())) {
                 return true;
@@ -121,7 +151,7 @@ final class BestChunkFinder {
             long minScore = ChunkPool.getScore(selection.getMinKey());
             if (exhausted || (selection.isFull() && isConverged(selection, tier, rankedCount))) {
                 int previousCount = leadingCount;
-                while (leadingCount < termIndexes.length && BOUND_SHARE * sumMaxScores(leadingCount) > minScore) {
+                while (leadingCount < termIndexes.length && sumMaxScores(leadingCount) > minScore) {
                     leadingCount++;
                     if (!selection.isFull()) {
                         break;
@@ -129,18 +159,12 @@ final class BestChunkFinder {
                 }
                 return leadingCount == previousCount;
             }
-            double checksPerSelection = selection.estimateChecksPerSelection();
-            if (poolEnd == 0
-                    && !restricted
-                    && checksPerSelection > 4
-                    && checksPerSelection * count * CHECK_COST > chunkCount) {
-                restricted = true;
-                sources.forEach(SourcePostings::restrictToSelectedChunks);
-                leadingCount = Math.max(leadingCount, countInitialLeadingTerms());
+            double checkCount = selection.estimateChecksPerSelection();
+            if (poolEnd == 0 && restrictIfSelective(checkCount)) {
                 return false;
             }
             if (selection.isFull()
-                    && rankedCount * otherTerms.length * RESCORE_COST / checksPerSelection
+                    && rankedCount * otherTerms.length * LOOKUP_COST / checkCount
                             > matchCounts[otherTerms[0]]) {
                 leadingCount += Math.ceilDiv(otherTerms.length, 2);
                 return false;
@@ -148,7 +172,8 @@ final class BestChunkFinder {
             tierSize = (int) Math.min(rankedCount, MAX_POOL_SIZE);
             if (poolEnd == 0) {
                 poolSize = (int) Math.min((MAX_POOL_GROWTH - 1) * rankedCount, MAX_POOL_SIZE);
-                pool = collectChunks(leadingTerms, poolSize, pool[0]);
+                chunks = collectChunks(leadingTerms, poolSize, pool[0]);
+ pool = chunks.listKeys();
                 poolEnd = pool.length;
             }
         }
@@ -176,12 +201,12 @@ final class BestChunkFinder {
         return sum;
     }
 
-    private long[] collectChunks(int[] leadingTerms, int poolSize, long endKey) {
-        ChunkPool pool = new ChunkPool(poolSize, endKey);
+    private ChunkPool collectChunks(int[] leadingTerms, int poolSize, long endKey) {
+        ChunkPool pool = new ChunkPool(poolSize, chunkCount, endKey);
         for (SourcePostings source : sources) {
             source.collectChunks(leadingTerms, weights, includesAllAllowed, pool);
         }
-        return pool.listKeys();
+        return pool;
     }
 
     /** Returns the keys of {@code tier} from {@code minKey} on with the scores of {@code otherTerms} added, in ascending order. */

@@ -8,14 +8,19 @@ import org.apache.lucene.util.IntroSelector;
  * a search. Its <em>key</em> combines its score and number, so that a higher key ranks first, and a lower number wins a tie.
  */
 final class ChunkPool {
+    /** The chunks that it keeps beyond the share of its capacity that the chunks so far have. */
+    private static final int SPARE_COUNT = 48;
+
     private final int capacity;
+    private final long chunkCount;
     private final long endKey;
     private long[] keys = new long[64];
     private int count;
     private int threshold;
 
-    /** The pool ignores keys from {@code endKey} up. */
-    ChunkPool(int capacity, long endKey) {
+    /** The search has {@code chunkCount} chunks. The pool ignores keys from {@code endKey} up. */
+    ChunkPool(int capacity, long chunkCount, long endKey) {
+        this.chunkCount = chunkCount;
         this.capacity = capacity;
         this.endKey = endKey;
     }
@@ -54,24 +59,36 @@ final class ChunkPool {
         keys[count++] = key;
     }
 
-    /** Raises the threshold. Call it when all chunks below some number have been offered, and none above. */
-    void updateThreshold() {
-        if (count >= 2 * capacity) {
-            dropWorstKeys();
+    /**
+     * Raises the threshold, after the chunks below {@code endChunkNumber} have been offered. Documents are in the order of their hashes,
+     * so the best chunks are spread evenly, and the threshold can rise early. If they are not, the pool ends with fewer chunks.
+     */
+    void updateThreshold(int endChunkNumber) {
+        if (count < 2 * Math.min(capacity, SPARE_COUNT)) {
+            return;
+        }
+        int keptCount = (int) Math.min(capacity, SPARE_COUNT + (long) capacity * endChunkNumber / chunkCount);
+        if (count >= 2 * keptCount) {
+            dropWorstKeys(keptCount);
         }
     }
 
-    /** Returns the best keys in ascending order. Fewer than the capacity are all that were offered. */
+    /** Returns true if no chunk was dropped. Call it after {@link #listKeys}. */
+    boolean isComplete() {
+        return threshold == 0;
+    }
+
+    /** Returns at most the capacity of the best keys, in ascending order. */
     long[] listKeys() {
         if (count > capacity) {
-            dropWorstKeys();
+            dropWorstKeys(capacity);
         }
         long[] sortedKeys = Arrays.copyOf(keys, count);
         Arrays.sort(sortedKeys);
         return sortedKeys;
     }
 
-    private void dropWorstKeys() {
+    private void dropWorstKeys(int keptCount) {
         new IntroSelector() {
             private long pivot;
 
@@ -91,8 +108,8 @@ final class ChunkPool {
                 keys[left] = keys[right];
                 keys[right] = key;
             }
-        }.select(0, count, capacity - 1);
-        count = capacity;
-        threshold = getScore(keys[capacity - 1]);
+        }.select(0, count, keptCount - 1);
+        count = keptCount;
+        threshold = getScore(keys[keptCount - 1]);
     }
 }

@@ -1,5 +1,8 @@
 package com.worthwise.keyword;
 
+import java.util.Collections;
+import java.util.Comparator;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -12,19 +15,47 @@ final class ChunkSelection {
     /** A call of the storage can wait for the disk, so it is worth some further chunks. */
     private static final int MIN_BATCH_SIZE = 8;
 
+    /** About the chunks of a document. */
+    private static final int SAMPLE_INTERVAL = 8;
+
+    private static final int MIN_SAMPLE_SELECTED_COUNT = 8;
+    private static final int MAX_SAMPLE_SIZE = 1024;
+
     private final List<SourcePostings> sources;
     private final SearchStorage storage;
     private final int capacity;
     /** In descending order. */
     private final LongArrayList keys = new LongArrayList();
 
-    private long checkedCount;
-    private long selectedCount;
+    private double checkedCount;
+    private long selectedCount = 1;
 
-    ChunkSelection(List<SourcePostings> sources, SearchStorage storage, int capacity) {
+    /** {@code checksPerSelection} is the first value of {@link #estimateChecksPerSelection}. */
+    ChunkSelection(List<SourcePostings> sources, SearchStorage storage, int capacity, double checksPerSelection) {
+        checkedCount = checksPerSelection;
         this.sources = sources;
         this.storage = storage;
         this.capacity = capacity;
+    }
+
+    /**
+     * Estimates how many chunks the storage must check to select one. Documents are in the order of their hashes, so the first ones of
+     * the largest source are a random sample. They are adjacent on disk, and the same for every search.
+     */
+    static double sampleChecksPerSelection(List<SourcePostings> sources, SearchStorage storage) {
+        SourcePostings largest = Collections.max(sources, Comparator.comparingInt(source -> source.chunkCount));
+        int maxSampleSize = Math.min(MAX_SAMPLE_SIZE, Math.ceilDiv(largest.chunkCount, SAMPLE_INTERVAL));
+        long firstChunk = (long) largest.sourceIndex << Integer.SIZE;
+        int sampleSize = 0;
+        int selectedCount = 0;
+        while (selectedCount < MIN_SAMPLE_SELECTED_COUNT && sampleSize < maxSampleSize) {
+            int start = sampleSize;
+            sampleSize = Math.min(maxSampleSize, Math.max(2 * MIN_SAMPLE_SELECTED_COUNT, 4 * sampleSize));
+            long[] chunks = new long[sampleSize - start];
+            Arrays.setAll(chunks, index -> firstChunk + (long) (start + index) * SAMPLE_INTERVAL);
+            selectedCount += storage.selectChunks(chunks).cardinality();
+        }
+        return (sampleSize + 1.0) / (selectedCount + 1);
     }
 
     boolean isFull() {
@@ -42,7 +73,7 @@ final class ChunkSelection {
 
     /** Estimates how many chunks the storage must check to select one. */
     double estimateChecksPerSelection() {
-        return (checkedCount + 1.0) / (selectedCount + 1.0);
+        return checkedCount / selectedCount;
     }
 
     /** Adds those of {@code ascendingKeys} that are among the best selected ones. */

@@ -96,7 +96,9 @@ final class ListPage {
         return found ? getImpact(posting >>> lowBitCount) : 0;
     }
 
-    /** Adds the postings of the window at {@code windowStart}, which is not before the page. {@code scores} are those of the impacts. */
+    /**
+     * Adds the postings of the window at {@code windowStart}, which is not before the page. {@code scores} are those of the impacts.
+     */
     void addScores(int windowStart, int[] scores, ScoreWindow window) {
         int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
         int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
@@ -105,15 +107,15 @@ final class ListPage {
         }
     }
 
+    /** The loop has a constant step, so that the compiler unrolls it and compiles this method by itself. */
     private void addBucket(int bucket, int highBits, int[] scores, ScoreWindow window) {
         ByteBuffer bytes = page;
         int width = postingBits;
         int shift = lowBitCount;
         int lowMask = (1 << shift) - 1;
         int impactMask = (1 << (width - shift)) - 1;
-        int endOffset = getBucketStart(bucket + 1) * width;
-        for (int bitOffset = getBucketStart(bucket) * width; bitOffset < endOffset; bitOffset += width) {
-            int posting = (int) Bytes.getBits(bytes, bitOffset);
+        for (int index = getBucketStart(bucket), end = getBucketStart(bucket + 1); index < end; index++) {
+            int posting = (int) Bytes.getBits(bytes, index * width);
             window.addScore(highBits | (posting & lowMask), scores[(posting >>> shift) & impactMask]);
         }
     }

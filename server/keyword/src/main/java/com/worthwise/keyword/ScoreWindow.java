@@ -39,6 +39,6 @@ final class ScoreWindow {
                 pool.offerChunk(threshold - margins[offset], firstChunkNumber + windowStart + offset);
             }
         }
-        pool.updateThreshold();
+        pool.updateThreshold(firstChunkNumber + windowStart + margins.length);
     }
 }

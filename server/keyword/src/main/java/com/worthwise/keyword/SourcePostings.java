@@ -111,7 +111,7 @@ final class SourcePostings {
                 int score = scores[index] + (includesAllAllowed ? 1 : 0);
                 if (score > pool.getThreshold()) {
                     pool.offerChunk(score, firstChunkNumber + ordinals[index]);
-                    pool.updateThreshold();
+                    pool.updateThreshold(firstChunkNumber + ordinals[index] + 1);
                 }
             }
         } else if (postingCount > 0) {
