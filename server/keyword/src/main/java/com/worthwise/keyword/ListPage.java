@@ -1,5 +1,8 @@
 package com.worthwise.keyword;
 
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.ArrayUtil;
+
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.nio.ByteBuffer;
 
@@ -54,14 +57,6 @@ final class ListPage {
         return ordinal & -WINDOW_SIZE;
     }
 
-    char[] listImpacts() {
-        char[] impacts = new char[impactCount];
-        for (int index = 0; index < impactCount; index++) {
-            impacts[index] = getImpact(index);
-        }
-        return impacts;
-    }
-
     private char getImpact(int impactIndex) {
         return Bytes.getChar(page, impactsOffset + impactIndex * Character.BYTES);
     }
@@ -96,27 +91,58 @@ final class ListPage {
         return found ? getImpact(posting >>> lowBitCount) : 0;
     }
 
-    /**
-     * Adds the postings of the window at {@code windowStart}, which is not before the page. {@code scores} are those of the impacts.
-     */
-    void addScores(int windowStart, int[] scores, ScoreWindow window) {
-        int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
-        int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
-        for (int bucket = firstBucket; bucket < endBucket; bucket++) {
-            addBucket(bucket, (bucket - firstBucket) << lowBitCount, scores, window);
-        }
-    }
+    /** Scans the pages of one term, a window at a time. It copies each page to an array, which costs less than a buffer's checks. */
+    static final class Scan {
+        private final TermWeights weights;
+        private final int termIndex;
+        private byte[] bytes = {};
+        private int[] scores = {};
+        private int firstOrdinal;
+        private int bucketCount;
+        private int bucketsOffset;
+        private int lowBitCount;
+        private int postingBits;
 
-    /** The loop has a constant step, so that the compiler unrolls it and compiles this method by itself. */
-    private void addBucket(int bucket, int highBits, int[] scores, ScoreWindow window) {
-        ByteBuffer bytes = page;
-        int width = postingBits;
-        int shift = lowBitCount;
-        int lowMask = (1 << shift) - 1;
-        int impactMask = (1 << (width - shift)) - 1;
-        for (int index = getBucketStart(bucket), end = getBucketStart(bucket + 1); index < end; index++) {
-            int posting = (int) Bytes.getBits(bytes, index * width);
-            window.addScore(highBits | (posting & lowMask), scores[(posting >>> shift) & impactMask]);
+        Scan(TermWeights weights, int termIndex) {
+            this.weights = weights;
+            this.termIndex = termIndex;
+        }
+
+        void startPage(ListPage page) {
+            bytes = ArrayUtil.growNoCopy(bytes, page.page.limit());
+            page.page.get(0, bytes, 0, page.page.limit());
+            firstOrdinal = page.firstOrdinal;
+            bucketCount = page.bucketCount;
+            bucketsOffset = page.bucketsOffset;
+            lowBitCount = page.lowBitCount;
+            postingBits = page.postingBits;
+            scores = new int[1 << (postingBits - lowBitCount)];
+            for (int index = 0; index < page.impactCount; index++) {
+                scores[index] = weights.computeScore(termIndex, page.getImpact(index));
+            }
+        }
+
+        /** Adds the postings of the window at {@code windowStart}, which is not before the page, if there is one. */
+        void addScores(int windowStart, ScoreWindow window) {
+            int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
+            int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
+            for (int bucket = firstBucket; bucket < endBucket; bucket++) {
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucketsOffset + bucket * Character.BYTES);
+                addBucket((char) bounds, bounds >>> Character.SIZE, (bucket - firstBucket) << lowBitCount, window);
+            }
+        }
+
+        private void addBucket(int start, int end, int highBits, ScoreWindow window) {
+            byte[] postings = bytes;
+            int[] impactScores = scores;
+            int width = postingBits;
+            int shift = lowBitCount;
+            int lowMask = (1 << shift) - 1;
+            for (int bitOffset = start * width, endOffset = end * width; bitOffset < endOffset; bitOffset += width) {
+                int posting = (int) ((long) BitUtil.VH_LE_LONG.get(postings, bitOffset >>> 3) >>> (bitOffset & 7));
+                window.addScore(
+                        highBits | (posting & lowMask), impactScores[(posting >>> shift) & (impactScores.length - 1)]);
+            }
         }
     }
 

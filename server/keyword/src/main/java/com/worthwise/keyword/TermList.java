@@ -78,10 +78,8 @@ sealed interface TermList {
         private int postingCount;
         private long sizeBytes;
 
-        private @Nullable TermWeights scannedWeights;
-        private int scannedTermIndex;
+        private ListPage.@Nullable Scan scan;
         private int scannedPageIndex;
-        private int[] impactScores = {};
 
         /** {@code lastPageIndex} is the term's last page in {@code run}. */
         Paged(TermRun run, int lastPageIndex) {
@@ -137,21 +135,17 @@ sealed interface TermList {
 
         @Override
         public void startScan(TermWeights weights, int termIndex) {
-            scannedWeights = weights;
-            scannedTermIndex = termIndex;
+            scan = new ListPage.Scan(weights, termIndex);
             scannedPageIndex = -1;
         }
 
         @Override
         public void addScores(int windowStart, ScoreWindow window) {
+            ListPage.Scan pageScan = Objects.requireNonNull(scan);
             if (firstOrdinals[scannedPageIndex + 1] <= windowStart) {
-                char[] impacts = getPage(++scannedPageIndex).listImpacts();
-                impactScores =
-                        Objects.requireNonNull(scannedWeights).computeScores(scannedTermIndex, impacts, impacts.length);
+                pageScan.startPage(getPage(++scannedPageIndex));
             }
-            if (scannedPageIndex >= 0) {
-                getPage(scannedPageIndex).addScores(windowStart, impactScores, window);
-            }
+            pageScan.addScores(windowStart, window);
         }
 
         @Override
