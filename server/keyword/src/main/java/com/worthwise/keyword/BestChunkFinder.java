@@ -119,7 +119,9 @@ final class BestChunkFinder {
             postingCount += matchCount;
             boolean common = matchCount > chunkCount / COMMON_TERM_DIVISOR;
             if (postingCount > (common ? MAX_EXACT_POSTING_COUNT : MAX_LEADING_POSTING_COUNT)) {
-                return index == 0 && matchCount > chunkCount / FALLBACK_DIVISOR ? termIndexes.length : Math.max(1, index);
+                return index == 0 && matchCount > chunkCount / FALLBACK_DIVISOR
+                        ? termIndexes.length
+                        : Math.max(1, index);
             }
         }
         return termIndexes.length;
@@ -136,7 +138,7 @@ final class BestChunkFinder {
                         * (otherTerms.length == 0 ? 2 * count : Math.max(MIN_TIER_SIZE, TIER_SIZE_PER_RESULT * count)));
         int poolSize = Math.min(MAX_POOL_SIZE, POOL_FACTOR * tierSize);
         ChunkPool chunks = collectChunks(leadingTerms, poolSize, Long.MAX_VALUE);
- long[] pool = chunks.listKeys();
+        long[] pool = chunks.listKeys();
         int poolEnd = pool.length;
         long rankedCount = 0;
         while (true) {
@@ -164,8 +166,7 @@ final class BestChunkFinder {
                 return false;
             }
             if (selection.isFull()
-                    && rankedCount * otherTerms.length * LOOKUP_COST / checkCount
-                            > matchCounts[otherTerms[0]]) {
+                    && rankedCount * otherTerms.length * LOOKUP_COST / checkCount > matchCounts[otherTerms[0]]) {
                 leadingCount += Math.ceilDiv(otherTerms.length, 2);
                 return false;
             }
@@ -173,7 +174,7 @@ final class BestChunkFinder {
             if (poolEnd == 0) {
                 poolSize = (int) Math.min((MAX_POOL_GROWTH - 1) * rankedCount, MAX_POOL_SIZE);
                 chunks = collectChunks(leadingTerms, poolSize, pool[0]);
- pool = chunks.listKeys();
+                pool = chunks.listKeys();
                 poolEnd = pool.length;
             }
         }

@@ -43,7 +43,8 @@ final class BitReader {
             long bits = Bytes.getBits(bytes, offset);
             int zeroCount = Long.numberOfTrailingZeros(bits);
             if (zeroCount <= maxZeroCount) {
-                ordinal += 1 + (zeroCount << lowBitCount | ((int) (bits >>> (zeroCount + 1)) & ((1 << lowBitCount) - 1)));
+                ordinal +=
+                        1 + (zeroCount << lowBitCount | ((int) (bits >>> (zeroCount + 1)) & ((1 << lowBitCount) - 1)));
                 bits >>>= zeroCount + 1 + lowBitCount;
                 offset += zeroCount + 1 + lowBitCount;
             } else {

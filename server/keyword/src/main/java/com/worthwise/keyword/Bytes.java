@@ -1,31 +1,28 @@
 package com.worthwise.keyword;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** Reads little-endian numbers at absolute offsets, whatever the byte order and the class of the buffer. */
+/** Reads little-endian numbers at absolute offsets, whatever the byte order of the buffer. A VarHandle is up to twice as slow once it has seen both heap and direct buffers. */
 final class Bytes {
     /** The valid bits of {@link #getBits}. */
     static final int LOADED_BITS = 57;
 
-    private static final VarHandle LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle INTS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle CHARS = MethodHandles.byteBufferViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
-
     private Bytes() {}
 
     static long getLong(ByteBuffer bytes, int offset) {
-        return (long) LONGS.get(bytes, offset);
+        long value = bytes.getLong(offset);
+        return bytes.order() == ByteOrder.LITTLE_ENDIAN ? value : Long.reverseBytes(value);
     }
 
     static int getInt(ByteBuffer bytes, int offset) {
-        return (int) INTS.get(bytes, offset);
+        int value = bytes.getInt(offset);
+        return bytes.order() == ByteOrder.LITTLE_ENDIAN ? value : Integer.reverseBytes(value);
     }
 
     static char getChar(ByteBuffer bytes, int offset) {
-        return (char) CHARS.get(bytes, offset);
+        char value = bytes.getChar(offset);
+        return bytes.order() == ByteOrder.LITTLE_ENDIAN ? value : Character.reverseBytes(value);
     }
 
     /** Returns a value whose low 57 bits are those from {@code bitOffset} on. Eight bytes must follow that offset. */

@@ -1,13 +1,12 @@
 package com.worthwise.keyword;
 
-import java.util.Collections;
-import java.util.Comparator;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** The best chunks so far that the storage has selected, as keys of {@link ChunkPool}. It asks about as few chunks as it can. */

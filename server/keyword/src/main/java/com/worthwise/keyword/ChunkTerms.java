@@ -10,17 +10,17 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * chunk terms = length in terms (2 bytes) | term...
- * term        = frequency (1 byte) | term hash (5 bytes)
+ * term        = frequency (1 byte) | term hash (4 bytes)
  * </pre>
  *
  * Numbers are little-endian. A length or frequency that does not fit is stored as the highest value that does.
  */
 public final class ChunkTerms {
-    static final int HASH_BITS = 40;
+    static final int HASH_BITS = 32;
     static final int MAX_FREQUENCY = 255;
     static final int MAX_LENGTH = Character.MAX_VALUE;
     static final int HEADER_BYTES = Character.BYTES;
-    static final int TERM_BYTES = 6;
+    static final int TERM_BYTES = 5;
 
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -54,8 +54,9 @@ public final class ChunkTerms {
 
     /** Returns the argument of {@link #getHash} and {@link #getFrequency}. */
     static long getTerm(ByteBuffer terms, int index) {
-        // The eight bytes that end with the term are always within the buffer.
-        return Bytes.getLong(terms, terms.position() + index * TERM_BYTES) >>> Character.SIZE;
+        int offset = terms.position() + HEADER_BYTES + index * TERM_BYTES;
+        return Integer.toUnsignedLong(Bytes.getInt(terms, offset + 1)) << Byte.SIZE
+                | Byte.toUnsignedInt(terms.get(offset));
     }
 
     static long getHash(long term) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,14 +36,6 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
             TextAnalyzer.visitHashes(textReader.get(), (hash, _, _, _) -> counter.addTerm(hash, 1));
             TextAnalyzer.visitHashes(title, (hash, _, _, _) -> counter.addTerm(hash, TITLE_WEIGHT));
             return counter.encodeTerms();
-        }
-
-        /** Visits the texts whose terms together are those of the chunk. */
-        void visitTexts(Consumer<byte[]> visitor) {
-            visitor.accept(textReader.get());
-            for (int count = 0; count < TITLE_WEIGHT; count++) {
-                visitor.accept(title);
-            }
         }
     }
 

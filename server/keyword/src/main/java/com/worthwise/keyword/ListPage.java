@@ -1,10 +1,9 @@
 package com.worthwise.keyword;
 
-import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.ArrayUtil;
-
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.nio.ByteBuffer;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * A view of a page of a large {@link TermRun} with the postings of one frequent term in consecutive windows of ordinals. Postings have

@@ -28,7 +28,8 @@ final class Postings {
     }
 
     static int encodeNorm(int length) {
-        return Byte.toUnsignedInt(length < NORMS_BY_LENGTH.length ? NORMS_BY_LENGTH[length] : SmallFloat.intToByte4(length));
+        return Byte.toUnsignedInt(
+                length < NORMS_BY_LENGTH.length ? NORMS_BY_LENGTH[length] : SmallFloat.intToByte4(length));
     }
 
     static char createImpact(int frequency, int norm) {

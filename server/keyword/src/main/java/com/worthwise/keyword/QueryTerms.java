@@ -2,7 +2,7 @@ package com.worthwise.keyword;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 
 /** The distinct terms of a query. Immutable. */
@@ -11,16 +11,13 @@ public final class QueryTerms {
     public static final int MAX_TERM_COUNT = 512;
 
     private final List<ByteString> terms;
-    private final Long2IntOpenHashMap indexesByHash;
+    private final LongOpenHashSet hashes;
 
     /** {@code terms} is the result of {@link #getTerms}. */
     public QueryTerms(List<ByteString> terms) {
         this.terms = terms;
-        indexesByHash = new Long2IntOpenHashMap(terms.size(), 0.25f);
-        indexesByHash.defaultReturnValue(-1);
-        for (int index = 0; index < terms.size(); index++) {
-            indexesByHash.put(ChunkTerms.hashTerm(terms.get(index).toByteArray()), index);
-        }
+        hashes = new LongOpenHashSet(terms.size(), 0.25f);
+        terms.forEach(term -> hashes.add(ChunkTerms.hashTerm(term.toByteArray())));
     }
 
     /** Drops English stop words, unless they are {@link StopWordNames} or {@code query} has nothing else. */
@@ -46,7 +43,7 @@ public final class QueryTerms {
         boolean[] found = {false};
         TextAnalyzer.visitHashesWhile(
                 text.toByteArray(),
-                (hash, bytes, start, end) -> found[0] |= findTerm(hash) >= 0 && matchesWord(bytes, start, end),
+                (hash, bytes, start, end) -> found[0] |= hashes.contains(hash) && matchesWord(bytes, start, end),
                 () -> !found[0]);
         return found[0];
     }
@@ -54,11 +51,6 @@ public final class QueryTerms {
     /** Returns true if a chunk of the document with {@code documentKey} and {@code title} has one of the terms by those. */
     public boolean matchesTitle(ByteString documentKey, String title) {
         return matchesText(ByteString.copyFromUtf8(KeywordDocument.joinTitleAndFileName(documentKey, title)));
-    }
-
-    /** Returns the index of a term with {@code hash}, or -1. */
-    int findTerm(long hash) {
-        return indexesByHash.get(hash);
     }
 
     private boolean matchesWord(byte[] text, int start, int end) {

@@ -8,15 +8,15 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * page    = group... | padding to a byte | restart point... | term count (4 bytes) | CRC-32C
- * group   = list of each of 16 terms | header
+ * group   = list of each of 32 terms | header
  * header  = bits of the lists (gamma) | width (6 bits) | difference of each further term hash from the previous (width bits)
  * list    = posting count (gamma) | bits of the postings, if there are over 2 (gamma) | posting...
  * posting = ordinals skipped (Rice) | frequency (gamma) | norm, unless the run is compact (8 bits)
- * restart point = bit offset of a header (3 bytes) | first term hash of its group (5 bytes)
+ * restart point = bit offset of a header (4 bytes) | first term hash of its group (4 bytes)
  * </pre>
  */
 final class TermPage {
-    private static final int GROUP_SIZE = 16;
+    private static final int GROUP_SIZE = 32;
     private static final int WIDTH_BITS = 6;
     private static final int OFFSET_BITS = Long.SIZE - ChunkTerms.HASH_BITS;
     private static final int MAX_UNSIZED_POSTING_COUNT = 2;
@@ -108,7 +108,7 @@ final class TermPage {
 
     private void startGroup(int group) {
         long restartPoint = getRestartPoint(group);
-        int headerOffset = (int) restartPoint & ((1 << OFFSET_BITS) - 1);
+        int headerOffset = (int) restartPoint;
         termIndex = group * GROUP_SIZE;
         hash = restartPoint >>> OFFSET_BITS;
         reader.bitOffset = headerOffset;

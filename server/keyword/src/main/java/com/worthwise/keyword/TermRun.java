@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * run         = length page... | (term page | list page)... | root
  * length page = length of each of 32,768 chunks (2 bytes) | CRC-32C
  * root        = chunk count (4) | page count (4) | sum of the lengths (8) | page entry... | length of each chunk (2) | CRC-32C
- * page entry  = size in bytes (3) | first term hash (5) | offset (8) | posting count (4) | first ordinal (4)
+ * page entry  = size in bytes (4) | first term hash (4) | offset (8) | posting count (4) | first ordinal (4)
  * </pre>
  *
  * A <em>compact</em> run has only term pages, and its lengths in the root. A larger one has length pages instead, which only merges
@@ -144,7 +144,7 @@ public final class TermRun {
     }
 
     int getPageBytes(int pageIndex) {
-        return Bytes.getInt(root, getEntryOffset(pageIndex)) & ((1 << PAGE_SIZE_BITS) - 1);
+        return Bytes.getInt(root, getEntryOffset(pageIndex));
     }
 
     long getPageOffset(int pageIndex) {

@@ -128,6 +128,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     @Override
     public BitSet selectAllChunks(int sourceIndex) {
         PostingsSource source = sources.get(sourceIndex);
+        examinedCount += searchedChunkCounts.getInt(sourceIndex);
         BitSet selected = selector.selectAllChunks(source, this::mustStop);
         if (source instanceof RunSource) {
             return selected;

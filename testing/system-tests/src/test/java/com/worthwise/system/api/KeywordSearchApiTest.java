@@ -166,6 +166,9 @@ class KeywordSearchApiTest {
         assertThat(findWithPhrases(mode, "b")).containsExactly("text");
         assertThat(findWithPhrases(mode, "plan launch")).hasSize(10).allMatch(id -> id.startsWith("other"));
         assertThat(findWithPhrases(mode, "launch zebra")).isEmpty();
+        // Only a keyword hit needs a term of the query.
+        assertThat(findWithPhrases(mode, "lunch is"))
+                .isEqualTo(mode.equals("hybrid") ? List.of("unrelated") : List.of());
     }
 
     @Test
@@ -223,6 +226,14 @@ class KeywordSearchApiTest {
         assertThat(workspace.searchLatest(search).listHitValues("score"))
                 .hasSize(2)
                 .isEqualTo(scores);
+    }
+
+    /** The two words have the same hash. */
+    @Test
+    void hashCollisionGivesNoHit() {
+        workspace.putText("page", "k503221");
+        assertThat(findDocuments("'query': 'k2406207'")).isEmpty();
+        assertThat(findDocuments("'query': 'k503221'")).containsExactly("page");
     }
 
     @Test
