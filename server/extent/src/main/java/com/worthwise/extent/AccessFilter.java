@@ -1,12 +1,17 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.disk.DiskException;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,25 +21,30 @@ public final class AccessFilter {
     private static final int MAX_MEMOIZED_ACCESS_BYTES = 1024;
     private static final int MAX_MEMO_BYTES = 256 << 10;
     private static final int MEMO_ENTRY_BYTES = 64;
+    private static final int MAX_MEMO_MISS_EXCESS = 128;
 
     private final DocumentMatcher matcher;
     private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
     private int memoBytes;
+
+    /** The lookups in the memo that missed, less those that hit. */
+    private int memoMissExcess;
 
     public AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
     }
 
     public boolean matchesAccess(ByteString encodedAccess) {
-        // A full memo means that the values are mostly distinct, and hashing them would be wasted.
-        boolean memoized =
-                memoBytes + encodedAccess.size() < MAX_MEMO_BYTES && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
+        // Many misses mean that the values are mostly distinct, and hashing them would be wasted.
+        boolean memoized = memoMissExcess < MAX_MEMO_MISS_EXCESS
+                && memoBytes + encodedAccess.size() < MAX_MEMO_BYTES
+                && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
         Boolean known = memoized ? resultsByAccess.get(encodedAccess) : null;
+        memoMissExcess += !memoized ? 0 : known == null ? 1 : -1;
         if (known != null) {
             return known;
         }
-        DocumentAccess access = parseAccess(encodedAccess);
-        boolean matches = matcher.matchesDocument(access.getReadersList(), access.getAttributesList());
+        boolean matches = evaluateAccess(encodedAccess);
         if (memoized) {
             // A copy, because the value shares the bytes of a whole extent.
             resultsByAccess.put(ByteString.copyFrom(encodedAccess.asReadOnlyByteBuffer()), matches);
@@ -43,11 +53,37 @@ public final class AccessFilter {
         return matches;
     }
 
+    /** Decodes only the readers up to the first principal, and the attributes only for a filter with conditions. */
+    private boolean evaluateAccess(ByteString encodedAccess) {
+        CodedInputStream input = encodedAccess.newCodedInput();
+        boolean readable = false;
+        List<Attribute> attributes = new ArrayList<>(0);
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                int field = WireFormat.getTagFieldNumber(tag);
+                if (field == DocumentAccess.READERS_FIELD_NUMBER && !readable) {
+                    readable = matcher.isPrincipal(input.readString());
+                } else if (field == DocumentAccess.ATTRIBUTES_FIELD_NUMBER && matcher.hasConditions()) {
+                    attributes.add(input.readMessage(Attribute.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+                } else {
+                    input.skipField(tag);
+                }
+            }
+        } catch (IOException e) {
+            throw createCorruption(e);
+        }
+        return readable && matcher.matchesAttributes(attributes);
+    }
+
+    private static DiskException createCorruption(IOException cause) {
+        return new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", cause);
+    }
+
     public static DocumentAccess parseAccess(ByteString encodedAccess) {
         try {
             return DocumentAccess.parseFrom(encodedAccess);
         } catch (InvalidProtocolBufferException e) {
-            throw new DiskException(DiskException.Kind.CORRUPT, "a document row has invalid readers or attributes", e);
+            throw createCorruption(e);
         }
     }
 

@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class DocumentEntry {
     /** The version of an entry that only adds items. */
-    static final long NO_HEADER = -1;
+    public static final long NO_HEADER = -1;
 
     static final Comparator<ChunkHash> HASH_ORDER = (left, right) -> left.high() == right.high()
             ? Long.compareUnsigned(left.low(), right.low())

@@ -7,6 +7,8 @@ import com.worthwise.runtime.disk.FileRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ public final class Segment implements Layer {
 
     private final SegmentContext context;
     private final long itemCount;
+
+    /** By the index of a workspace's first extent. Only the workspaces that have an index get one. */
+    private final Map<Integer, DocumentPresence> presences = new ConcurrentHashMap<>(0);
 
     /** The extents of one workspace: those from {@code startIndex} up to {@code endIndex}. */
     public record ExtentRange(Segment segment, int startIndex, int endIndex) {
@@ -58,6 +63,17 @@ public final class Segment implements Layer {
             return last.offset()
                     + segment.context.format.getSizeBytes(last)
                     - segment.getExtent(startIndex).offset();
+        }
+
+        public long sumDocumentBytes() {
+            return IntStream.range(startIndex, endIndex)
+                    .mapToLong(index -> segment.getExtent(index).documentBytes())
+                    .sum();
+        }
+
+        /** The range must be all of one workspace, and not empty. The result lives as long as the segment. */
+        public DocumentPresence getPresence() {
+            return segment.presences.computeIfAbsent(startIndex, _ -> new DocumentPresence(this));
         }
 
         public long countItems() {

@@ -30,8 +30,8 @@ public final class ListCodec {
     public interface Documents {
         long getDocumentHash(int documentId);
 
-        /** Returns 0 if no document may take postings with {@code documentHash}. */
-        int findDocumentId(long documentHash);
+        /** Returns an ID for each hash, which is 0 if no document may take its postings. */
+        int[] findDocumentIds(long[] documentHashes);
 
         /** Returns false if the document's hash and {@code chunkTag} do not determine the vector. */
         boolean isStorable(int documentId, int chunkTag);
@@ -136,13 +136,14 @@ public final class ListCodec {
         int postingBytes = getPostingBytes(listIndex);
         int firstOffset = source.position();
         source.position(firstOffset + count * postingBytes);
-        int[] documentIds = new int[count];
+        long[] documentHashes = new long[count];
         int[] chunkTags = new int[count];
         for (int posting = 0; posting < count; posting++) {
             int offset = firstOffset + posting * postingBytes;
-            documentIds[posting] = documents.findDocumentId(source.getLong(offset));
+            documentHashes[posting] = source.getLong(offset);
             chunkTags[posting] = source.getInt(offset + TAG_OFFSET);
         }
+        int[] documentIds = documents.findDocumentIds(documentHashes);
         boolean primary = isPrimary(listIndex);
         int claimedCount = index.claimEntries(documentIds, chunkTags, getCentroidId(listIndex), primary);
         if (claimedCount == 0) {

@@ -28,9 +28,13 @@ public final class DocumentMatcher {
         return matchesReaders(readers) && matchesAttributes(attributes);
     }
 
+    public boolean isPrincipal(String reader) {
+        return principals.contains(reader);
+    }
+
     public boolean matchesReaders(List<String> readers) {
         for (String reader : readers) {
-            if (principals.contains(reader)) {
+            if (isPrincipal(reader)) {
                 return true;
             }
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
+import java.util.function.Supplier;
 
 /** One read of a store of class {@code S}, with a response of class {@code R}. */
 public interface ReadOperation<S extends Store, R> {
@@ -40,4 +41,13 @@ public interface ReadOperation<S extends Store, R> {
 
     /** Reads on a worker thread. {@code freshness} was read just before the call. */
     R readRows(S store, Freshness freshness);
+
+    /**
+     * Replaces {@link #readRows} at the cost {@link ReadCost#LONG_SCAN}. It does the work in memory, and returns the rest, which
+     * may wait for the disk on another thread.
+     */
+    default Supplier<R> startRead(S store, Freshness freshness) {
+        R response = readRows(store, freshness);
+        return () -> response;
+    }
 }

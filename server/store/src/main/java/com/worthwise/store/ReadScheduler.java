@@ -5,6 +5,7 @@ import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +52,15 @@ final class ReadScheduler implements ReadAdmission {
     /** A peer that catches up requests many thousands of rows at once, which must leave cores for searches. */
     private final Executor peerReadExecutor;
 
+    /** Finishes the long scans, so that their threads never wait for the disk. */
+    private final Executor diskWaitExecutor;
+
     ReadScheduler(StoreContext context, ReplicaRegistry registry) {
         this.context = context;
         this.registry = registry;
         NodeEnvironment environment = context.environment();
         peerReadExecutor = environment.createWorkerPool(0.375);
+        diskWaitExecutor = environment.createWorkerPool(2);
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
         slots = new FairPool(maxReadCount);
         // The three stores share the budget.
@@ -264,7 +270,7 @@ final class ReadScheduler implements ReadAdmission {
                     queue.addRead(
                             lightWorkspace,
                             maxQueueMillis == 0 ? Long.MAX_VALUE : maxQueueMillis,
-                            () -> completeWithRead(replica, () -> readRows(cost, queuedNanos), result),
+                            () -> runRead(cost, queuedNanos),
                             this::refuseExpiredRead);
                 }
             } catch (RpcException e) {
@@ -313,12 +319,34 @@ final class ReadScheduler implements ReadAdmission {
                     createRefusal("replicaId=" + replica.getReplicaId() + " had no free thread in time"));
         }
 
-        private R readRows(ReadCost cost, long queuedNanos) {
+        private void runRead(ReadCost cost, long queuedNanos) {
+            if (cost != ReadCost.LONG_SCAN) {
+                completeWithRead(replica, () -> measureRead(cost, queuedNanos, operation::readRows), result);
+                return;
+            }
+            CompletableFuture<Supplier<R>> scan = new CompletableFuture<>();
+            completeWithRead(replica, () -> measureRead(cost, queuedNanos, operation::startRead), scan);
+            if (scan.isCompletedExceptionally()) {
+                result.completeExceptionally(scan.exceptionNow());
+            } else {
+                diskWaitExecutor.execute(() -> completeWithRead(replica, () -> finishRead(scan.resultNow()), result));
+            }
+        }
+
+        private R finishRead(Supplier<R> remainder) {
+            Clock clock = context.environment().getClock();
+            long startCpuNanos = clock.getThreadCpuNanos();
+            R response = remainder.get();
+            replica.recordReadTime(operation.getFirstKey(), clock.getThreadCpuNanos() - startCpuNanos);
+            return response;
+        }
+
+        private <T> T measureRead(ReadCost cost, long queuedNanos, BiFunction<S, Freshness, T> read) {
             requireNotFenced();
             Clock clock = context.environment().getClock();
             long startNanos = clock.getMonotonicNanos();
             long startCpuNanos = clock.getThreadCpuNanos();
-            R response = operation.readRows(store, replica.getFreshness());
+            T response = read.apply(store, replica.getFreshness());
             long endNanos = clock.getMonotonicNanos();
             context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);

@@ -47,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,8 +146,9 @@ final class VectorStore implements Store, VectorSink {
                 : indexes.estimateSearchCost(request.getWorkspaceKey(), request.getExact());
     }
 
-    /** Thread-safe. {@code freshness} must have been read before the call. */
-    SearchVectorsResponse searchVectors(SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
+    /** Thread-safe. {@code freshness} must have been read before the call. Only the result reads vectors from the disk. */
+    Supplier<SearchVectorsResponse> startSearch(
+            SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
         SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
                 .setFreshness(
                         pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness).toBuilder()
@@ -156,8 +158,13 @@ final class VectorStore implements Store, VectorSink {
                     replica.getDatabase(), request.getWorkspaceKey(), request.getMaxRejectedDocumentCount()));
         }
         if (request.getCandidateCount() > 0) {
-            new VectorSearch(search, (ExtentDatabase) replica.getDatabase(), indexes, request, deadlineMillis)
-                    .findCandidates(response);
+            VectorSearch started =
+                    new VectorSearch(search, (ExtentDatabase) replica.getDatabase(), indexes, request, deadlineMillis);
+            started.scanIndex();
+            return () -> {
+                started.finishSearch(response);
+                return response.build();
+            };
         } else if (request.getStandby()) {
             ((ExtentDatabase) replica.getDatabase()).loadStandbyWorkspace(request.getWorkspaceKey());
             indexes.recordStandbySearch(request.getWorkspaceKey());
@@ -166,7 +173,7 @@ final class VectorStore implements Store, VectorSink {
                             request.getWorkspaceKey(), request.getTarget().getMinVersion())
                     .limitFreshness(response.getFreshness()));
         }
-        return response.build();
+        return response::build;
     }
 
     @Override

@@ -111,10 +111,11 @@ public final class VectorStoreFactory implements StoreFactory {
         // The settings of the environment have the planned heap bytes in place of the default 0.
         long cacheBytes = plan.settings().get(VectorSettings.INDEX_CACHE_SIZE);
         long codeCacheBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
+        long minCodeCacheBytes = (long) (MIN_CODE_CACHE_SHARE * (double) codeCacheBytes);
         IndexCache cache = new IndexCache(
                 new IndexCache.Size(
                         Math.min(plan.getBytes(HeapBudget.INDEX_CACHE), plan.heapBytes() / 2),
-                        cacheBytes > 0 ? cacheBytes : plan.getMaxIndexBytes()),
+                        cacheBytes > 0 ? cacheBytes : plan.getMaxIndexBytes() + minCodeCacheBytes),
                 cacheBytes > 0 ? cacheBytes : codeCacheBytes,
                 cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
                 metrics);
@@ -128,6 +129,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 new BuildQueue(environment.createWorkerPool(INDEX_REBUILD_CORE_SHARE), 1),
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.createWorkerPool(INDEX_ENCODING_CORE_SHARE),
+                environment.createWorkerPool(1),
                 environment.getDisk(),
                 environment.getTransport(),
                 environment.getClock(),
@@ -140,8 +142,9 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.createWorkerPool(0),
                 codec,
                 () -> Math.max(
-                        (long) (MIN_CODE_CACHE_SHARE * (double) codeCacheBytes),
+                        Math.max(minCodeCacheBytes, cache.getSectionBytes()),
                         codeCacheBytes
+                                + cache.getSectionBytes()
                                 - (cacheBytes > 0 ? 0 : cache.getUsedNativeBytes())
                                 - governor.getWithheldBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
@@ -340,10 +343,15 @@ public final class VectorStoreFactory implements StoreFactory {
 
         @Override
         public SearchVectorsResponse readRows(VectorStore store, Freshness freshness) {
+            return startRead(store, freshness).get();
+        }
+
+        @Override
+        public Supplier<SearchVectorsResponse> startRead(VectorStore store, Freshness freshness) {
             long waitMillis = Integer.toUnsignedLong(request.getTarget().getMaxWaitMillis());
             long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
             long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : arrivalMillis + waitMillis + timeoutMillis;
-            return store.searchVectors(request, freshness, deadlineMillis);
+            return store.startSearch(request, freshness, deadlineMillis);
         }
     }
 }

@@ -132,6 +132,7 @@ public final class SearchBenchmark {
                     new BuildQueue(loop, 1),
                     new BuildQueue(loop, 1),
                     loop,
+                    loop,
                     disk,
                     null,
                     new SystemClock(),

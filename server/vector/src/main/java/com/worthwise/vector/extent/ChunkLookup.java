@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.DocumentPresence;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.LayerSet;
 import com.worthwise.extent.SectionCache;
@@ -39,6 +40,9 @@ final class ChunkLookup {
     private final List<StoredChunk> chunks;
     /** Of the current slice only, because each retains the head of its extent. No document spans two slices. */
     private final Set<EntryReference.Chunk> foundChunks;
+
+    /** One for each segment that the lookup reads, or none. */
+    private List<DocumentPresence> presences = List.of();
 
     /** Sorts and retains the arrays. */
     ChunkLookup(ByteString workspaceKey, long[] documentHashes, int[] chunkTags) {
@@ -115,11 +119,23 @@ final class ChunkLookup {
         try (WorkspaceView view =
                 new WorkspaceView(context, layers, workspaceKey, distinctHashes.toLongArray(), logRate)) {
             List<Segment.ExtentRange> ranges = view.ranges.subList(0, Math.min(maxSegmentCount, view.ranges.size()));
+            // Only an index has searches that repay the filters.
+            presences = Double.isFinite(logRate)
+                    ? ranges.stream().map(Segment.ExtentRange::getPresence).toList()
+                    : List.of();
             for (int start = 0; start < documentHashes.length; ) {
                 List<List<Extent>> extentsBySegment = new ArrayList<>();
                 int end = selectExtents(context.cache, ranges, start, extentsBySegment);
                 try (Slice slice = new Slice(view)) {
                     slice.loadExtents(extentsBySegment, false);
+                    for (VectorSource source : slice.sources) {
+                        int rangeIndex = source.layerIndex - view.bufferedDocuments.size();
+                        if (rangeIndex >= 0 && !presences.isEmpty()) {
+                            presences
+                                    .get(rangeIndex)
+                                    .addExtent(source.getExtent().firstDocumentHash(), source.documents);
+                        }
+                    }
                     List<Slice.Location> unreadLocations = new ArrayList<>();
                     for (; start < end; start = findDocumentEnd(start)) {
                         locateVectors(slice, start, unreadLocations);
@@ -146,7 +162,9 @@ final class ChunkLookup {
                 end = findDocumentEnd(end)) {
             long hash = documentHashes[end];
             for (int index = 0; index < lastCoveredHashes.length; index++) {
-                if (end > start && Long.compareUnsigned(hash, lastCoveredHashes[index]) <= 0) {
+                if ((!extentsBySegment.get(index).isEmpty()
+                                && Long.compareUnsigned(hash, lastCoveredHashes[index]) <= 0)
+                        || (!presences.isEmpty() && !presences.get(index).mayHaveDocument(hash))) {
                     continue;
                 }
                 Segment.ExtentRange range = ranges.get(index);

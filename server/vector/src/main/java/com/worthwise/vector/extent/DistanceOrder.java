@@ -1,10 +1,14 @@
 package com.worthwise.vector.extent;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Lists the indexes of some distances in nearly ascending order, and sorts only as many as are taken. */
 final class DistanceOrder {
     private static final int BUCKET_BITS = 8;
     private static final int GROWTH_FACTOR = 6;
 
+    private final int @Nullable [] selectedIndexes;
     private final int[] distances;
     private final int minDistance;
     private final int shift;
@@ -15,9 +19,14 @@ final class DistanceOrder {
     private int remainingCount;
     private long batchSize;
 
-    /** It sorts about {@code expectedCount} at first. */
-    DistanceOrder(int[] distances, long expectedCount) {
-        this.distances = distances;
+    /** Lists {@code selectedIndexes}, or all indexes if that is null. It sorts about {@code expectedCount} at first. */
+    DistanceOrder(int[] allDistances, int @Nullable [] selectedIndexes, long expectedCount) {
+        this.selectedIndexes = selectedIndexes;
+        distances = selectedIndexes == null
+                ? allDistances
+                : Arrays.stream(selectedIndexes)
+                        .map(index -> allDistances[index])
+                        .toArray();
         remainingCount = distances.length;
         batchSize = expectedCount;
         int min = Integer.MAX_VALUE;
@@ -39,6 +48,11 @@ final class DistanceOrder {
 
     /** Returns the index that {@link #skipIndex} removes. There must be one. */
     int peekIndex() {
+        return selectedIndexes == null ? peekPosition() : selectedIndexes[peekPosition()];
+    }
+
+    /** Returns the same as an index of {@link #distances}. */
+    private int peekPosition() {
         if (position == sortedIndexes.length) {
             sortNextBuckets();
         }
@@ -47,7 +61,7 @@ final class DistanceOrder {
 
     /** Returns a lower bound on the remaining distances. There must be one. */
     int peekMinDistance() {
-        return minDistance + ((distances[peekIndex()] - minDistance) >> shift << shift);
+        return minDistance + ((distances[peekPosition()] - minDistance) >> shift << shift);
     }
 
     void skipIndex() {

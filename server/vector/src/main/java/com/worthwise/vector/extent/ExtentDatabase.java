@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.CacheReservation;
 import com.worthwise.extent.LayeredDatabase;
+import com.worthwise.extent.Segment;
+import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
@@ -51,6 +53,15 @@ public final class ExtentDatabase extends LayeredDatabase implements ChunkReader
     /** Returns the present vectors of one workspace, for one search. */
     public WorkspaceView openWorkspace(ByteString workspaceKey) {
         return new WorkspaceView(context, layers, workspaceKey, null, context.cache.recordSearch(workspaceKey));
+    }
+
+    /** Returns the size of the workspace's document sections, without which each lookup needs a second read. */
+    public long sumDocumentBytes(ByteString workspaceKey) {
+        try (WorkspaceLayers view = new WorkspaceLayers(context, layers, workspaceKey, new long[0])) {
+            return view.ranges.stream()
+                    .mapToLong(Segment.ExtentRange::sumDocumentBytes)
+                    .sum();
+        }
     }
 
     /** Caches a workspace that another replica searches, at the lowest priority, if memory is plentiful. */

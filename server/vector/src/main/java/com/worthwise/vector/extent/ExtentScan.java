@@ -9,9 +9,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,10 +96,15 @@ final class ExtentScan {
 
     private void scoreBestEstimates() {
         int[] distances = new int[getSourceStart(finders.size())];
-        for (int index = 0; index < finders.size(); index++) {
-            finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index));
-        }
-        DistanceOrder order = new DistanceOrder(distances, EXPECTED_VISITS_PER_CANDIDATE * target.getCandidateCount());
+        int[] numbers = SelectiveFilter.listVectorNumbers(
+                slice, target, source -> getSourceStart(slice.sources.indexOf(source)));
+        (numbers == null
+                        ? IntStream.range(0, finders.size())
+                        : Arrays.stream(numbers).map(this::findSourceIndex).distinct())
+                .forEach(index ->
+                        finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index)));
+        DistanceOrder order =
+                new DistanceOrder(distances, numbers, EXPECTED_VISITS_PER_CANDIDATE * target.getCandidateCount());
         // It repeats only if contenders that were expected to fill the target turn out to be duplicates.
         do {
             List<Contender> contenders = refineEstimates(visitVectors(order), distances);
@@ -107,13 +114,13 @@ final class ExtentScan {
         } while (order.hasNext() && target.getMinScore() == Float.NEGATIVE_INFINITY);
         ScoreEstimates estimates = target.getEstimates();
         if (estimates != null) {
-            offerEstimates(distances, estimates);
+            offerEstimates(distances, numbers, estimates);
         }
     }
 
     /** Scores the best vectors as well as that is possible without a read. */
-    private void offerEstimates(int[] distances, ScoreEstimates estimates) {
-        DistanceOrder order = new DistanceOrder(distances, VISITS_PER_ESTIMATE * estimates.getCapacity());
+    private void offerEstimates(int[] distances, int @Nullable [] numbers, ScoreEstimates estimates) {
+        DistanceOrder order = new DistanceOrder(distances, numbers, VISITS_PER_ESTIMATE * estimates.getCapacity());
         float margin = ESTIMATE_MARGIN * estimator.getStandardError(1, 0);
         for (; order.hasNext(); order.skipIndex()) {
             if (estimator.estimateFromSigns(order.peekMinDistance()) + margin < estimates.getMinScore()) {

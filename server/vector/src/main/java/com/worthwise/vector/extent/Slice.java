@@ -130,7 +130,9 @@ final class Slice implements AutoCloseable {
     List<EntryReference> listEntries(long documentHash) {
         List<EntryReference> entries = new ArrayList<>(4);
         for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
-            findSource(layerIndex, documentHash).addEntries(documentHash, entries);
+            if (layerEnds.getInt(layerIndex) > (layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1))) {
+                findSource(layerIndex, documentHash).addEntries(documentHash, entries);
+            }
         }
         return entries;
     }

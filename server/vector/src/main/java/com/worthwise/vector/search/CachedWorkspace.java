@@ -8,6 +8,7 @@ import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.ReplicaHandle;
+import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.time.Duration;
@@ -57,6 +58,9 @@ final class CachedWorkspace {
     // Written under the cache's lock.
     private volatile long reservedChunkCount;
     private volatile IndexCache.Size reservedSize = IndexCache.Size.ZERO;
+    /** The document sections of the workspace's extents. They are reserved in addition to {@link #reservedSize}. */
+    private volatile long sectionBytes;
+
     private volatile boolean refused;
     private volatile boolean failed;
     private volatile boolean dropped;
@@ -124,16 +128,17 @@ final class CachedWorkspace {
     }
 
     IndexCache.Size getSize() {
-        return reservedSize;
+        return new IndexCache.Size(reservedSize.heapBytes(), reservedSize.nativeBytes() + sectionBytes);
     }
 
     /** Returns the bytes outside the heap of the index with one residual plane, whether or not it has them. */
     long getRequiredBytes() {
-        return reservedSize.nativeBytes() + reservedChunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
+        return getSize().nativeBytes() + reservedChunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
     }
 
     /** Loads about {@code chunkCount} vectors in the background. */
     void startLoad(long chunkCount) {
+        sectionBytes = measureSectionBytes();
         reserveMemory(
                 chunkCount,
                 new IndexCache.Size(
@@ -229,7 +234,13 @@ final class CachedWorkspace {
     private void submitBuild(BuildQueue queue, Consumer<IndexBuilder> build) {
         building = true;
         IndexBuilder builder = new IndexBuilder(
-                replica, workspaceKey, queue, () -> dropped, this::recordNewAssignments, this::handleFailure);
+                replica,
+                workspaceKey,
+                queue,
+                queue.getExecutor(),
+                () -> dropped,
+                this::recordNewAssignments,
+                this::handleFailure);
         synchronized (cache) {
             if (!dropped) {
                 queue.submitBuild(this, () -> replica.getLoop().execute(() -> build.accept(builder)));
@@ -258,7 +269,8 @@ final class CachedWorkspace {
         if (created == null) {
             return;
         }
-        CheckpointLoader loader = new CheckpointLoader(builder, checkpointFiles, created, version);
+        CheckpointLoader loader = new CheckpointLoader(
+                builder.withExecutor(context.restoreExecutor()), checkpointFiles, created, version);
         loader.startLoad(() -> growReservation(created.getStatistics().size()), () -> {
             DiskException damage = loader.getDamage();
             if (damage == null) {
@@ -322,6 +334,10 @@ final class CachedWorkspace {
         finishBuild(created);
     }
 
+    private long measureSectionBytes() {
+        return ((ExtentDatabase) replica.getDatabase()).sumDocumentBytes(workspaceKey);
+    }
+
     private void recordNewAssignments(long count) {
         context.metrics().indexAssignments.increment((double) count);
         checkpointWriter.recordUnsavedEntries(count);
@@ -355,6 +371,7 @@ final class CachedWorkspace {
         if (Math.abs(statistics.entryCount() - reservedChunkCount) > 8 + reservedChunkCount / 32
                 || Math.abs(statistics.size().getTotalBytes() - reservedSize.getTotalBytes())
                         > 2048 + reservedSize.getTotalBytes() / 64) {
+            sectionBytes = measureSectionBytes();
             reserveMemory(statistics.entryCount(), statistics.size());
             Objects.requireNonNull(planeLoader).resizeReservations();
         }
@@ -406,9 +423,13 @@ final class CachedWorkspace {
             reservedChunkCount = chunkCount;
             reservedSize = size;
             if (!cache.reserveMemory(
-                    reservation, isEssential() ? IndexCache.Priority.ESSENTIAL : IndexCache.Priority.EVICTABLE, size)) {
+                    reservation,
+                    isEssential() ? IndexCache.Priority.ESSENTIAL : IndexCache.Priority.EVICTABLE,
+                    getSize())) {
                 refused = true;
                 dropIndex();
+            } else {
+                cache.lendSectionBytes(reservation, sectionBytes);
             }
         }
     }

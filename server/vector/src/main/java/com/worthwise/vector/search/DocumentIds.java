@@ -61,6 +61,10 @@ final class DocumentIds implements AutoCloseable {
         return table.findId(documentHash);
     }
 
+    int[] findAnyIds(long[] documentHashes) {
+        return table.findIds(documentHashes);
+    }
+
     long getDocumentHash(int documentId) {
         return table.getField(documentId, DOCUMENT_HASH);
     }

@@ -19,7 +19,7 @@ final class DocumentTable implements AutoCloseable {
 
     private final int fieldCount;
 
-    /** The slots of the hash table, which is at most half full, and then the pages of records. */
+    /** The slots of the hash table, which is at most a quarter full, and then the pages of records. */
     private final List<MemorySegment> allocations = new ArrayList<>();
 
     private final Cleaner.Cleanable cleanable;
@@ -66,6 +66,24 @@ final class DocumentTable implements AutoCloseable {
         return getSlot(findSlot(key));
     }
 
+    /** The same for each of {@code keys}. Each step is a loop of its own, so that the cache misses of many keys overlap. */
+    int[] findIds(long[] keys) {
+        int[] documentIds = new int[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            documentIds[index] = getSlot(computeFirstSlot(keys[index]));
+        }
+        long[] foundKeys = new long[keys.length];
+        for (int index = 0; index < keys.length && keyCount > 0; index++) {
+            foundKeys[index] = getField(documentIds[index], 0);
+        }
+        for (int index = 0; index < keys.length; index++) {
+            if (foundKeys[index] != keys[index]) {
+                documentIds[index] = findId(keys[index]);
+            }
+        }
+        return documentIds;
+    }
+
     /** Adds {@code documentId} to the hash table, or returns false if another ID has its key. */
     boolean addKey(int documentId) {
         int slot = findSlot(getField(documentId, 0));
@@ -73,7 +91,7 @@ final class DocumentTable implements AutoCloseable {
             return false;
         }
         setSlot(slot, documentId);
-        if (++keyCount > slotMask / 2) {
+        if (++keyCount > slotMask / 4) {
             growSlots();
         }
         return true;

@@ -12,6 +12,7 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one workspace's rows that train a codebook, load an index and rebuild it. Each step of a pass has a
- * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on the executor of {@code queue}.
+ * snapshot of its own. Methods and callbacks run on the replica's loop, and the steps on {@code executor}.
  *
  * @param onNewAssignments gets the number of vectors of each step whose centroids had to be searched for
  * @param onFailure gets an unexpected exception of a step, on the executor. The pass does not continue
@@ -30,11 +31,16 @@ record IndexBuilder(
         ReplicaHandle replica,
         ByteString workspaceKey,
         BuildQueue queue,
+        Executor executor,
         BooleanSupplier isCancelled,
         LongConsumer onNewAssignments,
         Consumer<RuntimeException> onFailure) {
     private static final int CHUNKS_PER_STEP = 1 << 12;
     private static final int CHUNKS_PER_SAMPLING_STEP = 1 << 15;
+
+    IndexBuilder withExecutor(Executor otherExecutor) {
+        return new IndexBuilder(replica, workspaceKey, queue, otherExecutor, isCancelled, onNewAssignments, onFailure);
+    }
 
     void trainCodebook(CodebookTrainer trainer, Consumer<Codebook> onCompletion) {
         sampleVectors(trainer, workspaceKey.toByteArray(), onCompletion);
@@ -151,7 +157,7 @@ record IndexBuilder(
     }
 
     private void runStep(Runnable step) {
-        replica.runOnExecutor(queue.getExecutor(), () -> {
+        replica.runOnExecutor(executor, () -> {
             queue.recordStartedStep();
             try {
                 step.run();

@@ -38,6 +38,7 @@ public final class IndexCache {
     static final class Reservation {
         private final Runnable evictionAction;
         private Size size = Size.ZERO;
+        private long sectionBytes;
 
         Reservation(Runnable evictionAction) {
             this.evictionAction = evictionAction;
@@ -56,6 +57,7 @@ public final class IndexCache {
     private final SequencedSet<Reservation> essentials = new LinkedHashSet<>();
 
     private volatile Size used = Size.ZERO;
+    private volatile long sectionBytes;
 
     /** An evictable reservation is granted only while all indexes together stay within {@code maxEvictableNativeBytes}. */
     public IndexCache(Size capacity, long maxEvictableNativeBytes, long maxTotalBytes, VectorMetrics metrics) {
@@ -97,6 +99,17 @@ public final class IndexCache {
         return true;
     }
 
+    /** Returns the part of {@link #getUsedNativeBytes} that the cache of extents holds for the indexes. */
+    public long getSectionBytes() {
+        return sectionBytes;
+    }
+
+    /** Marks {@code sizeBytes} of a granted {@code reservation} as memory for document sections, until it changes. */
+    synchronized void lendSectionBytes(Reservation reservation, long sizeBytes) {
+        reservation.sectionBytes = sizeBytes;
+        sectionBytes += sizeBytes;
+    }
+
     synchronized void recordUse(Reservation reservation) {
         if (evictable.contains(reservation)) {
             evictable.addLast(reservation);
@@ -109,6 +122,8 @@ public final class IndexCache {
         essentials.remove(reservation);
         addUsedSize(reservation.size, -1);
         reservation.size = Size.ZERO;
+        sectionBytes -= reservation.sectionBytes;
+        reservation.sectionBytes = 0;
     }
 
     synchronized boolean hasFreeMemory(Size size) {

@@ -147,9 +147,13 @@ final class IndexedDocuments implements ListCodec.Documents {
     }
 
     @Override
-    public int findDocumentId(long documentHash) {
-        int documentId = ids.findAnyId(documentHash);
-        return tagsByDocumentId.containsKey(documentId) ? DocumentIds.ABSENT : documentId;
+    public int[] findDocumentIds(long[] documentHashes) {
+        int[] documentIds = ids.findAnyIds(documentHashes);
+        for (int index = 0; index < documentIds.length && !tagsByDocumentId.isEmpty(); index++) {
+            documentIds[index] =
+                    tagsByDocumentId.containsKey(documentIds[index]) ? DocumentIds.ABSENT : documentIds[index];
+        }
+        return documentIds;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
  * @param clusteringThreshold the chunk count from which a search reads only the nearest lists of an index
  * @param refinementThreshold the chunk count from which new vectors get refined codes
  * @param encodingExecutor encodes new vectors for the loaded indexes, and applies their changes
+ * @param restoreExecutor loads indexes from their checkpoints, which takes seconds and so may use every core
  * @param defectReporter see {@link com.worthwise.runtime.NodeEnvironment#reportDefect}
  */
 public record SearchContext(
@@ -28,6 +29,7 @@ public record SearchContext(
         BuildQueue rebuildQueue,
         BuildQueue loadQueue,
         Executor encodingExecutor,
+        Executor restoreExecutor,
         Disk disk,
         Transport transport,
         Clock clock,

@@ -33,7 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One search of one workspace in one replica, on a worker thread. */
+/** One search of one workspace in one replica, on one worker thread at a time. */
 public final class VectorSearch implements ScanTarget {
     /** Fewer reads cost less than the further call for them. */
     private static final int MIN_DEFERRED_COUNT = 12;
@@ -53,6 +53,10 @@ public final class VectorSearch implements ScanTarget {
 
     /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
     private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
+
+    // Set by scanIndex.
+    private @Nullable CachedWorkspace cached;
+    private WorkspaceIndex.@Nullable Matches indexMatches;
 
     /** {@code request} must ask for at least one candidate. The search fails once {@code deadlineMillis} has passed. */
     public VectorSearch(
@@ -80,17 +84,41 @@ public final class VectorSearch implements ScanTarget {
 
     /** Sets the candidates of {@code response}, and whether they are all that pass the filter. It can lower its freshness. */
     public void findCandidates(SearchVectorsResponse.Builder response) {
+        scanIndex();
+        finishSearch(response);
+    }
+
+    /** The first half of {@link #findCandidates}, which searches the workspace's index if it can. It never reads from the disk. */
+    public void scanIndex() {
+        checkDeadline();
+        cached = request.hasDeferredChunks() ? null : indexes.findLoadedWorkspace(request.getWorkspaceKey());
+        if (cached != null && !request.getExact()) {
+            context.metrics().indexSearches.increment();
+            indexMatches = Objects.requireNonNull(cached.getLoadedIndex())
+                    .findMatches(
+                            query,
+                            request.getFilter(),
+                            excludedKeys,
+                            getResultCount(),
+                            request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
+                            request.getTarget().getMinVersion());
+        }
+    }
+
+    /** The second half of {@link #findCandidates}. */
+    public void finishSearch(SearchVectorsResponse.Builder response) {
         checkDeadline();
         if (request.hasDeferredChunks()) {
             DeferredChunks chunks = request.getDeferredChunks();
             scoreChunks(new ChunkHandles(
                     new LongArrayList(chunks.getDocumentHashesList()), new IntArrayList(chunks.getChunkTagsList())));
         } else {
-            CachedWorkspace cached = indexes.findLoadedWorkspace(request.getWorkspaceKey());
             response.setExhausted(
                     (cached == null || (request.getExact() && !excludedKeys.isEmpty()))
                             ? scanExtents()
-                            : request.getExact() ? scoreAllMatches(cached, response) : searchIndex(cached, response));
+                            : request.getExact()
+                                    ? scoreAllMatches(cached, response)
+                                    : scoreIndexMatches(cached, response));
         }
         candidates.addToResponse(response);
         if (estimates != null) {
@@ -120,23 +148,18 @@ public final class VectorSearch implements ScanTarget {
         return !candidates.isFull();
     }
 
-    private boolean searchIndex(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
-        context.metrics().indexSearches.increment();
-        int resultCount = Math.max(candidates.getCapacity(), request.getEstimateCount());
-        WorkspaceIndex.Matches matches = Objects.requireNonNull(cached.getLoadedIndex())
-                .findMatches(
-                        query,
-                        request.getFilter(),
-                        excludedKeys,
-                        resultCount,
-                        request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
-                        request.getTarget().getMinVersion());
+    private int getResultCount() {
+        return Math.max(candidates.getCapacity(), request.getEstimateCount());
+    }
+
+    private boolean scoreIndexMatches(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
+        WorkspaceIndex.Matches matches = indexMatches;
         if (matches == null) {
             return scanExtents();
         }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         rerankMatches(matches, response);
-        cached.recordSearch(matches.shortlist(), resultCount);
+        cached.recordSearch(matches.shortlist(), getResultCount());
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
         return matches.shortlist().complete() && (estimates == null || !candidates.isFull());
     }

@@ -27,7 +27,7 @@ class DocumentTableTest {
                         .isEqualTo(expectedIds.remove(table.getField(removedId, 0), removedId));
             }
             for (long key = 0; key < keyLimit; key++) {
-                assertThat(table.findId(key)).isEqualTo(expectedIds.getOrDefault(key, 0));
+                assertThat(table.findIds(new long[] {key})).containsExactly(expectedIds.getOrDefault(key, 0));
             }
         }
     }

@@ -1,0 +1,88 @@
+package com.worthwise.vector.extent;
+
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.EntryReference;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a filter that passes few documents before a slice is scored. In the order of the scores, the scan would sort nearly all
+ * vectors, and look for the newest header of nearly every document in every layer.
+ */
+final class SelectiveFilter {
+    private static final int MIN_DOCUMENT_COUNT = 96;
+
+    // A filter is selective if it passes fewer than 2 of 24 evenly spaced documents.
+    private static final int SAMPLE_COUNT = 24;
+    private static final int BROAD_MATCH_COUNT = 2;
+
+    private SelectiveFilter() {}
+
+    /**
+     * Returns the numbers of all vectors of the documents that have a matching header in any layer, or null if the filter is not
+     * selective. {@code firstNumbers} gives the number of the first vector of a source.
+     */
+    static int @Nullable [] listVectorNumbers(
+            Slice slice, ScanTarget target, ToIntFunction<VectorSource> firstNumbers) {
+        if (!isSelective(slice, target)) {
+            return null;
+        }
+        LongSet documentHashes = new LongOpenHashSet();
+        IntArrayList numbers = new IntArrayList();
+        for (VectorSource source : slice.sources) {
+            DocumentList documents = source.documents;
+            long mismatchedAccessId = -1;
+            for (int index = 0; index < documents.getDocumentCount(); index++) {
+                if (documents.getVersion(index) == DocumentEntry.NO_HEADER
+                        || documents.getAccessId(index) == mismatchedAccessId) {
+                    continue;
+                }
+                if (!target.matchesAccess(documents.getAccess(index))) {
+                    // The first one is usually the access that most documents share.
+                    mismatchedAccessId = mismatchedAccessId == -1 ? documents.getAccessId(index) : mismatchedAccessId;
+                } else if (documentHashes.add(documents.getDocumentHash(index))) {
+                    for (EntryReference entry : slice.listEntries(documents.getDocumentHash(index))) {
+                        addNumbers(entry, firstNumbers.applyAsInt((VectorSource) entry.source()), numbers);
+                    }
+                }
+            }
+        }
+        return numbers.toIntArray();
+    }
+
+    private static void addNumbers(EntryReference entry, int firstNumber, IntArrayList numbers) {
+        DocumentList documents = entry.source().documents;
+        int endIndex = documents.getFirstItemIndex(entry.documentIndex() + 1);
+        for (int index = documents.getFirstItemIndex(entry.documentIndex()); index < endIndex; index++) {
+            numbers.add(firstNumber + index);
+        }
+    }
+
+    private static boolean isSelective(Slice slice, ScanTarget target) {
+        int documentCount = 0;
+        for (VectorSource source : slice.sources) {
+            documentCount += source.documents.getDocumentCount();
+        }
+        if (documentCount < MIN_DOCUMENT_COUNT) {
+            return false;
+        }
+        int matchCount = 0;
+        int index = 0;
+        for (VectorSource source : slice.sources) {
+            DocumentList documents = source.documents;
+            for (; index < documents.getDocumentCount(); index += documentCount / SAMPLE_COUNT) {
+                if (documents.getVersion(index) != DocumentEntry.NO_HEADER
+                        && target.matchesAccess(documents.getAccess(index))
+                        && ++matchCount == BROAD_MATCH_COUNT) {
+                    return false;
+                }
+            }
+            index -= documents.getDocumentCount();
+        }
+        return true;
+    }
+}
