@@ -68,7 +68,7 @@ public final class ControlSettings {
             0,
             Long.MAX_VALUE,
             "Number of chunks above which a store shard is split. 0: a third of the mean node's chunks (twice them for a part of a workspace), at least 4 million,"
-                    + " and at most 32 million for text and metadata, 16 million for the vectors of a divided workspace and 4 million for other vectors."
+                    + " and at most 32 million for text and metadata, 16 million for the vectors of a divided workspace and 4 million for other vectors. The limits for vectors are those of 768 dimensions, and keep their bytes at other counts."
                     + " A shard that grows much faster than the others is split earlier.");
     public static final Setting<Integer> MAX_SHARD_BUSY_PERCENT = Setting.ofInteger(
             "shard.max_busy_percent",

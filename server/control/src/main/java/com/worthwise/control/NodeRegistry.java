@@ -128,6 +128,7 @@ final class NodeRegistry {
         }
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
+        node.vectorCapacity = heartbeat.getVectorCapacity();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
         node.quarantinedReplicaNames = heartbeat.getQuarantinedReplicasList();
         node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);
@@ -238,7 +239,8 @@ final class NodeRegistry {
                         isRepairDeferred(node, drainingAddresses) ? Health.DEFERRED : getHealth(node),
                         drainingAddresses.contains(node.descriptor.getAddress()),
                         node.freeDiskBytes,
-                        node.totalDiskBytes))
+                        node.totalDiskBytes,
+                        node.vectorCapacity))
                 .toList();
     }
 

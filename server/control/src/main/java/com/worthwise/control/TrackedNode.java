@@ -6,6 +6,7 @@ import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.VectorCapacity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class TrackedNode {
     /** The time between heartbeats beyond their interval, plus the delay that each one reports. */
     final SlowNodeDetector.Delays delays = new SlowNodeDetector.Delays();
 
+    VectorCapacity vectorCapacity = VectorCapacity.getDefaultInstance();
     long freeDiskBytes;
     long totalDiskBytes;
     List<String> quarantinedReplicaNames = List.of();

@@ -126,7 +126,8 @@ final class TrackedPartition {
                                 report.averages().getRates(),
                                 report.recentAverages().getRates(),
                                 nowMillis - report.stateSinceMillis(),
-                                nowMillis - report.progressMillis()));
+                                nowMillis - report.progressMillis(),
+                                report.status().getIndexBytes()));
             }
         }
         return new PartitionView(

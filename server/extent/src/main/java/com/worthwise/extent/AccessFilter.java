@@ -1,5 +1,7 @@
 package com.worthwise.extent;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -10,7 +12,10 @@ import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.disk.DiskException;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +28,10 @@ public final class AccessFilter {
     private static final int MEMO_ENTRY_BYTES = 64;
     private static final int MAX_MEMO_MISS_EXCESS = 128;
 
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
     private final DocumentMatcher matcher;
+    private final LongSet principalHashes;
     private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
     private int memoBytes;
 
@@ -32,6 +40,10 @@ public final class AccessFilter {
 
     public AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
+        principalHashes = LongOpenHashSet.toSetWithExpectedSize(
+                filter.getPrincipalsList().stream()
+                        .mapToLong(principal -> HASHER.hashBytesToLong(principal.getBytes(StandardCharsets.UTF_8))),
+                4 * filter.getPrincipalsCount());
     }
 
     public boolean matchesAccess(ByteString encodedAccess) {
@@ -53,16 +65,21 @@ public final class AccessFilter {
         return matches;
     }
 
-    /** Decodes only the readers up to the first principal, and the attributes only for a filter with conditions. */
+    /** Decodes only a reader with the hash of a principal, and the attributes only for a filter with conditions. */
     private boolean evaluateAccess(ByteString encodedAccess) {
-        CodedInputStream input = encodedAccess.newCodedInput();
+        byte[] bytes = encodedAccess.toByteArray();
+        CodedInputStream input = CodedInputStream.newInstance(bytes);
         boolean readable = false;
         List<Attribute> attributes = new ArrayList<>(0);
         try {
             for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
                 int field = WireFormat.getTagFieldNumber(tag);
                 if (field == DocumentAccess.READERS_FIELD_NUMBER && !readable) {
-                    readable = matcher.isPrincipal(input.readString());
+                    int length = input.readRawVarint32();
+                    int offset = input.getTotalBytesRead();
+                    input.skipRawBytes(length);
+                    readable = principalHashes.contains(HASHER.hashBytesToLong(bytes, offset, length))
+                            && matcher.isPrincipal(new String(bytes, offset, length, StandardCharsets.UTF_8));
                 } else if (field == DocumentAccess.ATTRIBUTES_FIELD_NUMBER && matcher.hasConditions()) {
                     attributes.add(input.readMessage(Attribute.parser(), ExtensionRegistryLite.getEmptyRegistry()));
                 } else {

@@ -58,10 +58,10 @@ public final class DocumentPresence {
 
     /** It avoids the highest bits, which are alike within a shard. */
     private int getWordIndex(long documentHash) {
-        return (int) (((documentHash >>> 12) & 0xFFFF_FFFFL) * words.length() >>> Integer.SIZE);
+        return (int) ((((documentHash >>> 12) & 0xFFFF_FFFFL) * words.length()) >>> Integer.SIZE);
     }
 
     private static long getMask(long documentHash) {
-        return 1L << documentHash | 1L << (documentHash >>> 6);
+        return (1L << documentHash) | (1L << (documentHash >>> 6));
     }
 }

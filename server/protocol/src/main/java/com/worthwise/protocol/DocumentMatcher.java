@@ -5,12 +5,14 @@ import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.DocumentFilter;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a search may see a document. The vector scan and the metadata store's final check both use it. */
 public final class DocumentMatcher {
@@ -65,14 +67,27 @@ public final class DocumentMatcher {
         return remainingCount == 0;
     }
 
+    /** {@code limitNumber} is the parsed {@code limit}, or null if that is no number. */
+    private record Bound(AttributeValue limit, @Nullable BigDecimal limitNumber, IntPredicate acceptsOrder) {
+        boolean acceptsValue(AttributeValue value, @Nullable BigDecimal number) {
+            if (number != null && limitNumber != null) {
+                return acceptsOrder.test(number.compareTo(limitNumber));
+            }
+            return value.hasStringValue()
+                    && limit.hasStringValue()
+                    && acceptsOrder.test(Keys.compareKeys(value.getStringValueBytes(), limit.getStringValueBytes()));
+        }
+    }
+
     private static final class Condition {
-        private final AttributeCondition condition;
-        private final boolean bounded;
+        private final List<Bound> bounds = new ArrayList<>();
         private final Set<Object> acceptedValues = new HashSet<>();
 
         Condition(AttributeCondition condition) {
-            this.condition = condition;
-            bounded = condition.hasGt() || condition.hasGte() || condition.hasLt() || condition.hasLte();
+            addBound(condition.hasGt(), condition.getGt(), order -> order > 0);
+            addBound(condition.hasGte(), condition.getGte(), order -> order >= 0);
+            addBound(condition.hasLt(), condition.getLt(), order -> order < 0);
+            addBound(condition.hasLte(), condition.getLte(), order -> order <= 0);
             condition.getAnyOfList().forEach(value -> acceptedValues.add(normalizeValue(value)));
         }
 
@@ -83,23 +98,26 @@ public final class DocumentMatcher {
                                 .setStringValue(element)
                                 .build()));
             }
-            if (!bounded) {
+            if (bounds.isEmpty()) {
                 return acceptedValues.contains(normalizeValue(value));
             }
-            return (!condition.hasGt() || satisfiesBound(value, condition.getGt(), order -> order > 0))
-                    && (!condition.hasGte() || satisfiesBound(value, condition.getGte(), order -> order >= 0))
-                    && (!condition.hasLt() || satisfiesBound(value, condition.getLt(), order -> order < 0))
-                    && (!condition.hasLte() || satisfiesBound(value, condition.getLte(), order -> order <= 0));
+            BigDecimal number = parseNumber(value);
+            for (Bound bound : bounds) {
+                if (!bound.acceptsValue(value, number)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
-        private static boolean satisfiesBound(AttributeValue value, AttributeValue bound, IntPredicate acceptsOrder) {
-            if (value.hasNumberValue() && bound.hasNumberValue()) {
-                return acceptsOrder.test(
-                        new BigDecimal(value.getNumberValue()).compareTo(new BigDecimal(bound.getNumberValue())));
+        private void addBound(boolean present, AttributeValue limit, IntPredicate acceptsOrder) {
+            if (present) {
+                bounds.add(new Bound(limit, parseNumber(limit), acceptsOrder));
             }
-            return value.hasStringValue()
-                    && bound.hasStringValue()
-                    && acceptsOrder.test(Keys.compareKeys(value.getStringValueBytes(), bound.getStringValueBytes()));
+        }
+
+        private static @Nullable BigDecimal parseNumber(AttributeValue value) {
+            return value.hasNumberValue() ? new BigDecimal(value.getNumberValue()) : null;
         }
 
         /** Returns an object that is equal for equal values of one type, such as the numbers 1 and 1.0. */

@@ -263,7 +263,7 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public void addToStatus(StoreReplicaStatus.Builder status) {
-        status.setPostingsProgress(indexes.getLoadProgress());
+        status.setPostingsProgress(indexes.getLoadProgress()).setIndexBytes(indexes.getRequiredBytes());
     }
 
     ReplicaIndexes getIndexes() {

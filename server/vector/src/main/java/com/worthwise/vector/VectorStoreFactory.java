@@ -14,10 +14,13 @@ import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.message.VectorCapacity;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
@@ -78,6 +81,9 @@ public final class VectorStoreFactory implements StoreFactory {
     /** Indexes may take all of the memory for codes, and the cache of extents then exceeds it by this share. */
     private static final double MIN_CODE_CACHE_SHARE = 0.05;
 
+    /** A chunk takes about one byte of disk for each dimension, and this many for its hash and rows. */
+    private static final int FIXED_CHUNK_BYTES = 200;
+
     private static final int MIGRATION_BATCH_BYTES = 32 << 20;
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
@@ -117,6 +123,7 @@ public final class VectorStoreFactory implements StoreFactory {
                         Math.min(plan.getBytes(HeapBudget.INDEX_CACHE), plan.heapBytes() / 2),
                         cacheBytes > 0 ? cacheBytes : plan.getMaxIndexBytes() + minCodeCacheBytes),
                 cacheBytes > 0 ? cacheBytes : codeCacheBytes,
+                codeCacheBytes,
                 cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
                 metrics);
         search = new SearchContext(
@@ -143,14 +150,21 @@ public final class VectorStoreFactory implements StoreFactory {
                 codec,
                 () -> Math.max(
                         Math.max(minCodeCacheBytes, cache.getSectionBytes()),
-                        codeCacheBytes
-                                + cache.getSectionBytes()
-                                - (cacheBytes > 0 ? 0 : cache.getUsedNativeBytes())
-                                - governor.getWithheldBytes()),
+                        cache.getSectionBytes() + cache.getSpareCodeBytes() - governor.getWithheldBytes()),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);
         governor.addListener(extents::evictExcessSections);
+        VectorCapacity capacity = VectorCapacity.newBuilder()
+                .setIndexBytes(cache.getCapacityBytes())
+                .setChunkBytes(FIXED_CHUNK_BYTES + Math.ceilDiv(codec.getDimensions(), Long.SIZE) * Long.SIZE)
+                .build();
+        context.controllerLink().addParticipant(new ControllerLink.Participant() {
+            @Override
+            public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+                heartbeat.setVectorCapacity(capacity);
+            }
+        });
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
         samples = new ModelSamples(embedding, openStores);
     }

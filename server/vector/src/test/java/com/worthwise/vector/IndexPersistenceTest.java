@@ -186,6 +186,8 @@ class IndexPersistenceTest {
 
     /** A search for more candidates than there are chunks scores one full code for each entry of the index. */
     private void assertIndexHasExactlyTheStoredVectors(long replicaId) {
+        // Workers apply the newest vectors to the index after they are stored.
+        cluster.runFor(500);
         TestReplica replica = cluster.getReplica(replicaId);
         double previousCount = replica.getMeter("searches.index_reranks");
         assertThat(cluster.listHashes(replicaId, "w")).hasSize(replica.countRows(VectorTables.VECTORS));

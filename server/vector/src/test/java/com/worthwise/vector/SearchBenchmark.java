@@ -124,6 +124,7 @@ public final class SearchBenchmark {
                             new IndexCache.Size(Long.MAX_VALUE, Long.MAX_VALUE),
                             Long.MAX_VALUE,
                             Long.MAX_VALUE,
+                            Long.MAX_VALUE,
                             metrics),
                     method.equals("index") ? 1 : Integer.MAX_VALUE,
                     Settings.DEFAULTS.get(VectorSettings.CLUSTERING_THRESHOLD),

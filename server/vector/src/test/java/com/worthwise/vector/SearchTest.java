@@ -30,7 +30,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -151,6 +153,34 @@ class SearchTest {
                     .isEqualTo(cluster.searchReplica(2, search.setExact(true)).getCandidatesList());
         }
         assertThat(cluster.getReplica(2).getMeter("searches.index")).isEqualTo(20);
+    }
+
+    @Test
+    void selectiveFilterOfAScanFollowsTheNewestReadersInEveryLayer() {
+        cluster = new VectorCluster(4, Settings.DEFAULTS);
+        IntStream.range(0, 600).forEach(document -> putPage("w", document));
+        TestReplica replica = cluster.getReplica(2);
+        SplittableRandom random = new SplittableRandom(1);
+        Set<Integer> guestPages = new TreeSet<>();
+        for (int round = 0; round < 12; round++) {
+            for (int page : random.ints(4, 0, 12).toArray()) {
+                boolean shared = guestPages.add(page) || !guestPages.remove(page);
+                cluster.log.patchReaders("w", "page" + page, shared ? "guest" : "*");
+            }
+            cluster.assertConverged();
+            // The second flush finds the replica idle, and writes its buffer as a segment.
+            IntStream.range(0, round % 3).forEach(_ -> replica.database.flush());
+            SearchVectorsRequest.Builder search = createSearch("w", createText(round), 100);
+            search.getFilterBuilder().clearPrincipals().addPrincipals("guest");
+
+            SearchVectorsResponse response = cluster.searchReplica(2, search);
+
+            assertThat(response.getCandidatesList())
+                    .hasSize(4 * guestPages.size())
+                    .isEqualTo(cluster.searchReplica(2, search.setExact(true)).getCandidatesList());
+            assertThat(response.getExhausted()).isTrue();
+        }
+        assertThat(replica.getMeter("searches.index")).isZero();
     }
 
     @Test
@@ -361,7 +391,7 @@ class SearchTest {
 
     @Test
     void refusedWorkspaceIsLoadedOnceItFitsAndItsSearchCostFollows() {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "5MiB"));
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "6MiB"));
         for (String workspaceId : List.of("v", "w")) {
             cluster.importDocuments(workspaceId, 8000, 8);
             loadIndex(workspaceId);

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /**
  * The optional moves of one role. They cannot oscillate: a move by count needs a difference of two, and no rule may
- * undo an earlier one in the order of domains, disk space, siblings, replica counts and {@link ExchangeRules}.
+ * undo an earlier one in the order of domains, disk space, index memory, siblings, replica counts and {@link ExchangeRules}.
  */
 final class BalanceRules {
     /** The replica sets of one node that a round considers, which bounds its work. */
@@ -46,7 +46,10 @@ final class BalanceRules {
         for (NodeLoad source : heaviestFirst) {
             if (pool.isDiskLow(source)) {
                 relieveDisk(source);
-            } else if (!domainOutage && !pool.isRepairing() && (round.view.overloaded() || !spreadSiblings(source))) {
+            } else if (!relieveIndexMemory(source)
+                    && !domainOutage
+                    && !pool.isRepairing()
+                    && (round.view.overloaded() || !spreadSiblings(source))) {
                 balanceCount(source);
             }
         }
@@ -61,8 +64,8 @@ final class BalanceRules {
         set.addresses().stream()
                 .filter(address -> pool.isDomainOverused(address, set.addresses()))
                 .max(Comparator.comparingInt(pool::getReplicaCount))
-                .ifPresent(source ->
-                        moveToLightestNode(set, pool.getLoad(source), _ -> true, "replicas share a failure domain"));
+                .ifPresent(
+                        source -> moveDespiteIndexMemory(set, pool.getLoad(source), "replicas share a failure domain"));
     }
 
     private void relieveDisk(NodeLoad source) {
@@ -73,10 +76,22 @@ final class BalanceRules {
                 source,
                 _ -> true,
                 Comparator.comparingLong(candidate -> -candidate.load().sizeBytes()))) {
-            if (moveToLightestNode(set, source, _ -> true, "a node is low on disk space")) {
+            if (moveDespiteIndexMemory(set, source, "a node is low on disk space")) {
                 return;
             }
         }
+    }
+
+    /** Moves a shard off a node whose indexes do not fit, and returns whether it did. */
+    private boolean relieveIndexMemory(NodeLoad source) {
+        return source.lacksIndexMemory()
+                && listCandidates(
+                                source,
+                                set -> set.load().indexBytes() > 0,
+                                Comparator.comparingLong(set -> -set.load().indexBytes()))
+                        .stream()
+                        .anyMatch(set ->
+                                moveToLightestNode(set, source, _ -> true, "a node lacks the memory for its indexes"));
     }
 
     /** Moves a shard to a node with at least two fewer of its siblings, and returns whether it did. */
@@ -126,7 +141,8 @@ final class BalanceRules {
             NodeLoad target = pool.chooseDestination(
                     set.listAddressesExcept(source.getAddress()),
                     set.addresses(),
-                    set.load().sizeBytes(),
+                    set.load().withoutSiblings(),
+                    List.of(),
                     NodePool.Priority.OPTIONAL);
             if (target != null
                     && target.replicaCount <= maxReplicaCount
@@ -229,15 +245,27 @@ final class BalanceRules {
         return round.isIdle(set) && pool.hasSourceCapacity(List.of(source.getAddress()), NodePool.Priority.OPTIONAL);
     }
 
+    /** A move that protects data prefers a node with memory for the replica's indexes, but does not need one. */
+    private boolean moveDespiteIndexMemory(ReplicaSet set, NodeLoad source, String reason) {
+        return moveToLightestNode(set, source, _ -> true, reason)
+                || (set.load().indexBytes() > 0
+                        && moveToLightestNode(set, set.load().withoutIndexes(), source, _ -> true, reason));
+    }
+
     /** Moves the replica at {@code source} to the best node if that passes {@code filter}, and returns whether it did. */
     private boolean moveToLightestNode(ReplicaSet set, NodeLoad source, Predicate<NodeLoad> filter, String reason) {
+        return moveToLightestNode(set, set.load(), source, filter, reason);
+    }
+
+    private boolean moveToLightestNode(
+            ReplicaSet set, ReplicaLoad load, NodeLoad source, Predicate<NodeLoad> filter, String reason) {
         if (!canSend(set, source)) {
             return false;
         }
         NodeLoad target = pool.chooseDestination(
                 set.listAddressesExcept(source.getAddress()),
                 set.addresses(),
-                set.load(),
+                load,
                 List.of(),
                 NodePool.Priority.OPTIONAL);
         if (target == null || !filter.test(target)) {

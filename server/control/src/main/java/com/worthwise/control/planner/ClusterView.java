@@ -6,6 +6,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.protocol.message.VectorCapacity;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +63,28 @@ public record ClusterView(
             Health health,
             boolean draining,
             long freeDiskBytes,
-            long totalDiskBytes) {
+            long totalDiskBytes,
+            VectorCapacity vectorCapacity) {
+        /** Describes a node whose capacity for vectors is unknown, and so no constraint. */
+        public NodeView(
+                String address,
+                List<Role> roles,
+                String failureDomain,
+                Health health,
+                boolean draining,
+                long freeDiskBytes,
+                long totalDiskBytes) {
+            this(
+                    address,
+                    roles,
+                    failureDomain,
+                    health,
+                    draining,
+                    freeDiskBytes,
+                    totalDiskBytes,
+                    VectorCapacity.getDefaultInstance());
+        }
+
         /** Returns {@code failureDomain}, or {@code address} if that is empty. */
         public String getDomain() {
             return failureDomain.isEmpty() ? address : failureDomain;
@@ -103,6 +125,7 @@ public record ClusterView(
      * @param recentRates averages over a shorter time than {@code rates}
      * @param stateMillis the time in {@code state}
      * @param stalledMillis the time since the replica last made progress
+     * @param indexBytes the memory that its vector indexes need
      */
     public record ReplicaView(
             StoreReplicaStatus.State state,
@@ -112,7 +135,21 @@ public record ClusterView(
             ReplicaRates rates,
             ReplicaRates recentRates,
             long stateMillis,
-            long stalledMillis) {
+            long stalledMillis,
+            long indexBytes) {
+        /** Describes a replica without an index. */
+        public ReplicaView(
+                StoreReplicaStatus.State state,
+                long chunkCount,
+                long pendingCount,
+                long sizeBytes,
+                ReplicaRates rates,
+                ReplicaRates recentRates,
+                long stateMillis,
+                long stalledMillis) {
+            this(state, chunkCount, pendingCount, sizeBytes, rates, recentRates, stateMillis, stalledMillis, 0);
+        }
+
         /** Returns the sustained time of the loop, which neither a burst nor a load that has ended raises. */
         public long getLoopMicrosPerSecond() {
             return Math.min(rates.loopMicrosPerSecond(), recentRates.loopMicrosPerSecond());

@@ -16,6 +16,8 @@ final class NodeLoad {
             .thenComparingLong(load -> load.sizeBytes)
             .thenComparing(NodeLoad::getAddress);
 
+    private static final double MAX_INDEX_FILL = 0.97;
+
     final NodeView node;
     /** The healthy replica sets with a replica here. */
     final List<ReplicaSet> movableSets = new ArrayList<>();
@@ -24,6 +26,7 @@ final class NodeLoad {
     long sizeBytes;
     long chunkCount;
     long busyMicrosPerSecond;
+    long indexBytes;
     /** Raft leaders or embedding owners. */
     int leaderCount;
 
@@ -48,6 +51,7 @@ final class NodeLoad {
         replicaCount += delta;
         sizeBytes += delta * replica.sizeBytes();
         chunkCount += delta * replica.chunkCount();
+        indexBytes += delta * replica.indexBytes();
         busyMicrosPerSecond += delta * replica.busyMicrosPerSecond();
         if (replica.hasSiblings()) {
             replicaCountsByWorkspace.merge(replica.workspaceKey(), delta, Integer::sum);
@@ -69,6 +73,21 @@ final class NodeLoad {
     /** Like {@link #getSiblingCount}, for embedding owners. */
     int getSiblingOwnerCount(ReplicaLoad replica) {
         return ownerCountsByWorkspace.getOrDefault(replica.workspaceKey(), 0);
+    }
+
+    /** Returns true if the indexes of {@code replica} fit here, with some memory left for their growth. */
+    boolean hasIndexMemory(ReplicaLoad replica) {
+        return replica.indexBytes() == 0
+                || (double) (indexBytes + replica.indexBytes()) <= MAX_INDEX_FILL * (double) getIndexCapacityBytes();
+    }
+
+    boolean lacksIndexMemory() {
+        return indexBytes > getIndexCapacityBytes();
+    }
+
+    long getIndexCapacityBytes() {
+        long capacityBytes = node.vectorCapacity().getIndexBytes();
+        return capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes;
     }
 
     boolean isCopying() {

@@ -51,12 +51,14 @@ final class NodePool {
             Comparator.comparingDouble(this::computeWeight).thenComparing(NodeLoad.FEWEST_REPLICAS_FIRST));
     private final DestinationIndex optionalDestinations = new DestinationIndex(NodeLoad.FEWEST_REPLICAS_FIRST);
     private final int retainedNodeCount;
+    private final int vectorChunkBytes;
     private final int maxReplicasPerDomain;
     private final boolean domainMajorityForbidden;
     private boolean indexed;
     private boolean copying;
     private boolean repairing;
     private double meanChunkCount = -1;
+    private long maxShardIndexBytes = -1;
     private double replicaUnit;
     private double chunkUnit;
     private double busyUnit;
@@ -75,6 +77,10 @@ final class NodePool {
         List<NodeLoad> retained =
                 loads.values().stream().filter(NodeLoad::isRetained).toList();
         retainedNodeCount = retained.size();
+        vectorChunkBytes = nodes.stream()
+                .mapToInt(node -> node.vectorCapacity().getChunkBytes())
+                .max()
+                .orElse(0);
         int achievableLimit = computeDomainLimit(
                 replicationFactor,
                 retained.stream()
@@ -113,7 +119,24 @@ final class NodePool {
         if (meanChunkCount < 0) {
             meanChunkCount = computeMean(load -> load.chunkCount);
         }
-        return limits.getMaxChunkCount(role, range, meanChunkCount);
+        return limits.getMaxChunkCount(role, range, meanChunkCount, vectorChunkBytes);
+    }
+
+    /** Returns the largest memory of a node for indexes, or no limit if not even smaller shards would let all indexes fit. */
+    long getMaxShardIndexBytes() {
+        if (maxShardIndexBytes < 0) {
+            List<NodeLoad> nodes = listAvailableNodes();
+            double capacityBytes =
+                    nodes.stream().mapToDouble(NodeLoad::getIndexCapacityBytes).sum();
+            maxShardIndexBytes = nodes.size() <= replicationFactor
+                            || computeMean(load -> load.indexBytes) * retainedNodeCount > capacityBytes
+                    ? Long.MAX_VALUE
+                    : nodes.stream()
+                            .mapToLong(NodeLoad::getIndexCapacityBytes)
+                            .max()
+                            .orElseThrow();
+        }
+        return maxShardIndexBytes;
     }
 
     int getRetainedNodeCount() {
@@ -268,7 +291,8 @@ final class NodePool {
     }
 
     /**
-     * Returns a node that can receive {@code replica} now, or null. It has the fewest siblings and then, for a required
+     * Returns a node that can receive {@code replica} now, or null. It has memory for its indexes, if any node has or the copy is
+     * optional. It has the fewest siblings and then, for a required
      * copy, the lowest weight or, for an optional one, the fewest replicas.
      *
      * @param peers the replicas that stay, whose failure domains limit the choice
@@ -289,6 +313,23 @@ final class NodePool {
         Predicate<String> domainFilter = domain -> countInDomain(domain, peers) < maxReplicasPerDomain;
         Predicate<NodeLoad> nodeFilter =
                 load -> !excluded.contains(load.getAddress()) && hasDiskSpace(load, replica.sizeBytes(), priority);
+        if (replica.indexBytes() > 0) {
+            NodeLoad fitting = findDestination(
+                    index, domainFilter, nodeFilter.and(load -> load.hasIndexMemory(replica)), replica, avoided);
+            // A required copy restores redundancy even if its searches are slow.
+            if (fitting != null || priority == Priority.OPTIONAL) {
+                return fitting;
+            }
+        }
+        return findDestination(index, domainFilter, nodeFilter, replica, avoided);
+    }
+
+    private static @Nullable NodeLoad findDestination(
+            DestinationIndex index,
+            Predicate<String> domainFilter,
+            Predicate<NodeLoad> nodeFilter,
+            ReplicaLoad replica,
+            List<String> avoided) {
         if (!replica.hasSiblings() && avoided.isEmpty()) {
             return index.findLightestNode(domainFilter, nodeFilter);
         }
@@ -314,7 +355,7 @@ final class NodePool {
 
     /** Returns the lightest of {@code preferred} that takes a required copy without unbalancing the counts, or else {@code lightest}. */
     NodeLoad choosePreferredDestination(
-            List<String> preferred, NodeLoad lightest, List<String> peers, List<String> excluded, long sizeBytes) {
+            List<String> preferred, NodeLoad lightest, List<String> peers, List<String> excluded, ReplicaLoad replica) {
         double countLimit = Math.max(
                 lightest.replicaCount,
                 Math.ceil(computeMean(load -> load.replicaCount)) - 1 + (getToleratedCountDifference() - 1) / 2.0);
@@ -325,7 +366,8 @@ final class NodePool {
                 .map(this::getLoad)
                 .filter(load -> (ignoresCounts || load.replicaCount <= countLimit)
                         && load.node.health() != Health.SLOW
-                        && canReceive(load, peers, sizeBytes, Priority.REQUIRED))
+                        && load.hasIndexMemory(replica)
+                        && canReceive(load, peers, replica.sizeBytes(), Priority.REQUIRED))
                 .min(NodeLoad.FEWEST_REPLICAS_FIRST)
                 .orElse(lightest);
     }
@@ -358,6 +400,7 @@ final class NodePool {
     /** Returns true if an optional move can take the replica of {@code set} from {@code source} to {@code target}. */
     boolean canMove(ReplicaSet set, NodeLoad source, NodeLoad target) {
         return !set.addresses().contains(target.getAddress())
+                && target.hasIndexMemory(set.load())
                 && canReceive(
                         target,
                         set.listAddressesExcept(source.getAddress()),

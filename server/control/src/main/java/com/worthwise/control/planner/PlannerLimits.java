@@ -17,6 +17,9 @@ public record PlannerLimits(
         long stallTimeoutMillis,
         long loadWindowMillis) {
 
+    /** The limits of vector shards are for chunks of this size, which is that of 768 dimensions. */
+    private static final int REFERENCE_CHUNK_BYTES = 968;
+
     private static final long VECTOR_SHARD_CHUNKS = 4_000_000;
 
     /** Every search of a divided workspace reads all of its vector shards. */
@@ -31,11 +34,18 @@ public record PlannerLimits(
     /** A shard above the vector limit must leave this many on a node, so that moves can still even out the disks. */
     private static final int MIN_LARGE_SHARDS_PER_NODE = 3;
 
-    /** Returns the number of chunks above which the shard of {@code store} with {@code range} is split. */
-    long getMaxChunkCount(Role store, KeyRange range, double meanNodeChunkCount) {
+    /** Returns the number of chunks above which the shard of {@code store} with {@code range} is split. {@code vectorChunkBytes} is 0 if it is unknown. */
+    long getMaxChunkCount(Role store, KeyRange range, double meanNodeChunkCount, int vectorChunkBytes) {
         if (maxShardChunks > 0) {
             return maxShardChunks;
         }
+        double scale = StoreTrait.SCANS.appliesTo(store) && vectorChunkBytes > 0
+                ? (double) REFERENCE_CHUNK_BYTES / vectorChunkBytes
+                : 1;
+        return (long) (scale * (double) getReferenceLimit(store, range, meanNodeChunkCount / scale));
+    }
+
+    private static long getReferenceLimit(Role store, KeyRange range, double meanNodeChunkCount) {
         if (ReplicaLoad.dividesWorkspace(range)) {
             return Math.clamp(
                     (long) (MAX_SIBLING_NODE_SHARE * meanNodeChunkCount),

@@ -13,20 +13,23 @@ import com.worthwise.protocol.message.StoreReplicaStatus;
  * What one replica adds to its node.
  *
  * @param busyMicrosPerSecond the time of its loop and its reads. 0 for a log replica.
+ * @param indexBytes the memory of the indexes of its large workspaces
  * @param workspaceKey the workspace that the shard shares with a neighbor, or empty. Shards with the same key are
  *     <i>siblings</i>: every search and import of that workspace loads all of them.
  */
-record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, ByteString workspaceKey) {
+record ReplicaLoad(
+        long sizeBytes, long chunkCount, long busyMicrosPerSecond, long indexBytes, ByteString workspaceKey) {
     static final ReplicaLoad EMPTY = ofSize(0);
 
     static ReplicaLoad ofSize(long sizeBytes) {
-        return new ReplicaLoad(sizeBytes, 0, 0, ByteString.EMPTY);
+        return new ReplicaLoad(sizeBytes, 0, 0, 0, ByteString.EMPTY);
     }
 
     static ReplicaLoad ofPartition(PartitionView partition) {
         return new ReplicaLoad(
                 partition.group().sizeBytes(),
                 partition.measurePartition(ReplicaView::chunkCount),
+                0,
                 0,
                 ByteString.EMPTY);
     }
@@ -45,6 +48,7 @@ record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, By
                 partition.measureShard(shard, ReplicaView::sizeBytes),
                 partition.measureShard(shard, ReplicaView::chunkCount),
                 busyMicrosPerSecond == Long.MAX_VALUE ? 0 : busyMicrosPerSecond,
+                partition.measureShard(shard, ReplicaView::indexBytes),
                 findDividedWorkspace(shard.getRange()));
     }
 
@@ -54,7 +58,16 @@ record ReplicaLoad(long sizeBytes, long chunkCount, long busyMicrosPerSecond, By
                 sizeBytes / partCount,
                 chunkCount / partCount,
                 busyMicrosPerSecond / partCount,
+                indexBytes / partCount,
                 findDividedWorkspace(range));
+    }
+
+    ReplicaLoad withoutSiblings() {
+        return new ReplicaLoad(sizeBytes, chunkCount, busyMicrosPerSecond, indexBytes, ByteString.EMPTY);
+    }
+
+    ReplicaLoad withoutIndexes() {
+        return new ReplicaLoad(sizeBytes, chunkCount, busyMicrosPerSecond, 0, workspaceKey);
     }
 
     boolean hasSiblings() {

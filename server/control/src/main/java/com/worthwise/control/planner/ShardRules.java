@@ -149,11 +149,7 @@ final class ShardRules {
                 break;
             }
             destination = pool.choosePreferredDestination(
-                    round.groups.listPreferredAddresses(partition, shard, load),
-                    destination,
-                    peers,
-                    excluded,
-                    load.sizeBytes());
+                    round.groups.listPreferredAddresses(partition, shard, load), destination, peers, excluded, load);
             boolean urgent = shard.getReplicasCount() < pool.replicationFactor
                     || !shard.getReplicasList().stream()
                             .allMatch(replica -> partition.hasState(replica, State.SERVING));

@@ -76,6 +76,14 @@ final class ShardSplitPolicy {
                     addedCount / projectedCount,
                     chunkCount + " chunks exceed shard.max_chunks"));
         }
+        long maxIndexBytes = pool.getMaxShardIndexBytes();
+        if (set.load().indexBytes() > maxIndexBytes && chunkCount >= SplitRules.MIN_SPLIT_CHUNKS) {
+            return Optional.of(set.createSplit(
+                    SplitRules.countParts(
+                            (double) set.load().indexBytes(), SplitRules.PART_FILL * (double) maxIndexBytes),
+                    0,
+                    "its indexes exceed the memory of every node"));
+        }
         if (needsEarlySplit(chunkCount, maxChunkCount, addedChunksPerSecond)) {
             return createOptionalSplit(
                     set,

@@ -41,7 +41,7 @@ final class SpreadRules {
         double maxChunkCount = Math.max(
                 pool.computeMean(load -> load.chunkCount) / 2,
                 MIN_UNEVEN_SHARD_FILL
-                        * (double) round.limits.getMaxChunkCount(StoreTrait.SCANS.getStore(), KeyRanges.ALL_KEYS, 0));
+                        * (double) round.getPool(StoreTrait.SCANS.getStore()).getMaxChunkCount(KeyRanges.ALL_KEYS));
         FanOutLimit fanOutLimit = new FanOutLimit(round, pool, uneven ? 2 : 1);
         for (ReplicaSet set : listLargestSets(round, pool, nodeCount)) {
             double chunkCount = (double) set.load().chunkCount();

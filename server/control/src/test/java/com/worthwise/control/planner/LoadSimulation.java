@@ -117,7 +117,8 @@ final class LoadSimulation {
                         / (double) harness.limits.getMaxChunkCount(
                                 shard.getStore(),
                                 shard.getRange(),
-                                2 * (workload.large.chunkCount + workload.small.chunkCount) / harness.nodes.size()));
+                                2 * (workload.large.chunkCount + workload.small.chunkCount) / harness.nodes.size(),
+                                0));
         ReplicaRates demand = workload.computeRates(shard.getStore(), shard.getRange());
         for (Replica replica : shard.getReplicasList()) {
             ReplicaView previous = servingReplicas.get(replica.getReplicaId());

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class SelectiveFilter {
     private static final int MIN_DOCUMENT_COUNT = 96;
 
-    // A filter is selective if it passes fewer than 2 of 24 evenly spaced documents.
-    private static final int SAMPLE_COUNT = 24;
-    private static final int BROAD_MATCH_COUNT = 2;
+    /** A filter is selective if it passes none of this many evenly spaced documents. */
+    private static final int SAMPLE_COUNT = 48;
+
+    /** The failed accesses of a source that are remembered. More of them means that they are mostly distinct. */
+    private static final int MAX_MEMOIZED_COUNT = 48;
 
     private SelectiveFilter() {}
 
@@ -32,18 +34,20 @@ final class SelectiveFilter {
             return null;
         }
         LongSet documentHashes = new LongOpenHashSet();
+        LongSet mismatchedAccessIds = new LongOpenHashSet(2 * MAX_MEMOIZED_COUNT);
         IntArrayList numbers = new IntArrayList();
         for (VectorSource source : slice.sources) {
             DocumentList documents = source.documents;
-            long mismatchedAccessId = -1;
+            mismatchedAccessIds.clear();
             for (int index = 0; index < documents.getDocumentCount(); index++) {
                 if (documents.getVersion(index) == DocumentEntry.NO_HEADER
-                        || documents.getAccessId(index) == mismatchedAccessId) {
+                        || mismatchedAccessIds.contains(documents.getAccessId(index))) {
                     continue;
                 }
                 if (!target.matchesAccess(documents.getAccess(index))) {
-                    // The first one is usually the access that most documents share.
-                    mismatchedAccessId = mismatchedAccessId == -1 ? documents.getAccessId(index) : mismatchedAccessId;
+                    if (mismatchedAccessIds.size() < MAX_MEMOIZED_COUNT) {
+                        mismatchedAccessIds.add(documents.getAccessId(index));
+                    }
                 } else if (documentHashes.add(documents.getDocumentHash(index))) {
                     for (EntryReference entry : slice.listEntries(documents.getDocumentHash(index))) {
                         addNumbers(entry, firstNumbers.applyAsInt((VectorSource) entry.source()), numbers);
@@ -70,14 +74,13 @@ final class SelectiveFilter {
         if (documentCount < MIN_DOCUMENT_COUNT) {
             return false;
         }
-        int matchCount = 0;
+
         int index = 0;
         for (VectorSource source : slice.sources) {
             DocumentList documents = source.documents;
             for (; index < documents.getDocumentCount(); index += documentCount / SAMPLE_COUNT) {
                 if (documents.getVersion(index) != DocumentEntry.NO_HEADER
-                        && target.matchesAccess(documents.getAccess(index))
-                        && ++matchCount == BROAD_MATCH_COUNT) {
+                        && target.matchesAccess(documents.getAccess(index))) {
                     return false;
                 }
             }

@@ -47,6 +47,7 @@ public final class IndexCache {
 
     private final Size capacity;
     private final long maxEvictableNativeBytes;
+    private final long codeCacheBytes;
     private final long maxTotalBytes;
     private final VectorMetrics metrics;
 
@@ -59,10 +60,17 @@ public final class IndexCache {
     private volatile Size used = Size.ZERO;
     private volatile long sectionBytes;
 
-    /** An evictable reservation is granted only while all indexes together stay within {@code maxEvictableNativeBytes}. */
-    public IndexCache(Size capacity, long maxEvictableNativeBytes, long maxTotalBytes, VectorMetrics metrics) {
+    /** An evictable reservation is granted only while all indexes together stay within {@code maxEvictableNativeBytes}, and its plane
+     * only within {@code codeCacheBytes}, the vector store's share of {@code storage.memory}. */
+    public IndexCache(
+            Size capacity,
+            long maxEvictableNativeBytes,
+            long codeCacheBytes,
+            long maxTotalBytes,
+            VectorMetrics metrics) {
         this.maxEvictableNativeBytes = maxEvictableNativeBytes;
         this.capacity = capacity;
+        this.codeCacheBytes = codeCacheBytes;
         this.maxTotalBytes = maxTotalBytes;
         this.metrics = metrics;
     }
@@ -99,6 +107,11 @@ public final class IndexCache {
         return true;
     }
 
+    /** Returns what the indexes leave of {@code codeCacheBytes}, which can be negative. A limit on their total is a budget of its own. */
+    public long getSpareCodeBytes() {
+        return codeCacheBytes - (maxTotalBytes == Long.MAX_VALUE ? used.nativeBytes : 0);
+    }
+
     /** Returns the part of {@link #getUsedNativeBytes} that the cache of extents holds for the indexes. */
     public long getSectionBytes() {
         return sectionBytes;
@@ -126,8 +139,10 @@ public final class IndexCache {
         reservation.sectionBytes = 0;
     }
 
+    /** Returns true if the plane of a small index fits without an eviction. */
     synchronized boolean hasFreeMemory(Size size) {
-        return isWithinCapacity(used.addSize(size, 1), Priority.EVICTABLE);
+        return used.nativeBytes + size.nativeBytes <= codeCacheBytes
+                && isWithinCapacity(used.addSize(size, 1), Priority.EVICTABLE);
     }
 
     synchronized boolean isGranted(Reservation reservation) {

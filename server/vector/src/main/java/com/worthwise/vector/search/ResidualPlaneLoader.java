@@ -146,7 +146,12 @@ final class ResidualPlaneLoader {
             reserveFirstPlane(index.getStatistics().entryCount());
         }
         for (int plane = countReservedPlanes(); plane < reservations.size() && plane <= countGrantedPlanes(); plane++) {
-            reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
+            // A plane must not take the memory that is reserved for document sections.
+            if (planeBytes <= context.cache().getSpareCodeBytes()) {
+                reservations.get(plane).requestMemory(planeBytes, savedCounts[plane]);
+            } else {
+                reservations.get(plane).releaseMemory();
+            }
         }
         applyReservations();
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class IndexCacheTest {
     private final IndexCache cache =
-            new IndexCache(new IndexCache.Size(20, 100), 80, 110, new VectorMetrics(new SimpleMeterRegistry()));
+            new IndexCache(new IndexCache.Size(20, 100), 80, 80, 110, new VectorMetrics(new SimpleMeterRegistry()));
     private final List<String> evictedNames = new ArrayList<>();
 
     @Test
