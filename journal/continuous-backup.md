@@ -1,7 +1,7 @@
 # The continuous backup
 
 An export is one stream without a snapshot, vectors or keys. Erasure rewrites most files daily, so a backup of files would never be incremental.
-The options below were compared by reasoning. CPU cost and restore speed are not measured yet.
+The options below were compared by reasoning.
 
 | Decision | Rejected option and reason |
 |---|---|
@@ -17,3 +17,29 @@ The contract test found that SeaweedFS 4.18 returned an empty, complete listing 
 
 Not built: a shared budget for background I/O. [witness.md](witness.md) has the take-over, and the filling of a lost partition.
 Manifests hold the top references of every chain, which is estimated at megabytes with thousands of shards.
+
+## Measurements
+
+[The manual](../docs/backup.md#figures) has the results. The machine was shared, with a load average of 40 to 80 on 32 cores.
+
+**CPU.** Three alternating pairs used 111, 113 and 102 s of CPU with the backup, and 113, 103 and 105 s without, so the difference is within the noise.
+The share comes from a profile instead: 2.8 to 4.1%, or about 190 µs of 5,400 for an edit. Reading the changed rows is 36% of that, reading the new vectors back 30%, and the S3 client 19%.
+An edit costs far less at a high rate, and those reads may not, so the share at the peak is unknown. Keeping the new vectors in the journal, instead of their keys, would save the second item. It was not built, because erasure would have to clear it.
+
+**Restore.** A profile of three nodes and 500,000 chunks, before the text store had term runs, has 181 s of CPU:
+
+| Part | s |
+|---|---|
+| Compilation in three new JVMs, and their starts | 66 |
+| The log reads each change for each store replica | 18 |
+| The stores apply them, of which looking up the loaded vectors is 6 | 13 |
+| RocksDB's flushes and compactions | 12 |
+| Network threads | 12 |
+| Raft, including the applied rows | 7 |
+| The S3 client | 5 |
+
+No part dominates. A restore does what an import does, but for parsing, chunking and embedding, and the fake embedder is almost free. On the same cores it is therefore only about twice as fast.
+The export is one stream, so the ratio should rise with the cluster's cores, which was not measured. A larger gain needs the stores' files in the backup, which erasure rules out as increments.
+
+Partitions that share a chain each replicated all of it. The leader now selects its own rows first. That gained nothing measurable (six nodes: 266 s of CPU before and 272 s after, one run each).
+It stays, because the replicated bytes otherwise grow with the ratio of the partition counts.
