@@ -50,4 +50,3 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Seen once or by reading, without a test
 
-- Keyword search misses the names in `C#+Java` and `C++and`, and lists of Base58 IDs of 88 characters.
