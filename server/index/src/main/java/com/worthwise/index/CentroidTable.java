@@ -83,6 +83,9 @@ final class CentroidTable {
                 sum += codes[ids[index] * codeBytes + offset];
             }
         }
+        for (int index = start; index < end; index++) {
+            sum += Float.floatToRawIntBits(inverseNorms[ids[index]]);
+        }
         prefetcher.consumeValue(sum);
     }
 

@@ -46,6 +46,7 @@ final class WorkspaceIndex {
     private static final int MAX_INLINE_CHANGE_COUNT = 1024;
     private static final int MAX_UNAPPLIED_BYTES = 16 << 20;
     private static final int ALLOCATED_BYTES_PER_LOCK = 2 << 20;
+    private static final int APPLIED_COUNT_PER_LOCK = 4096;
     private static final int MOVED_COUNT_PER_LOCK = 1024;
     private static final int MAX_LISTED_COUNT = 1 << 16;
 
@@ -427,6 +428,11 @@ final class WorkspaceIndex {
         // Until the index is loaded no search waits for the lock, and most queued changes are discarded.
         if (loaded) {
             encodeVectors(requiredNumber);
+        }
+        // The searches that wait for the lock run between the parts of a long queue.
+        for (int count = queue.getChangeCount(); count > APPLIED_COUNT_PER_LOCK; count -= APPLIED_COUNT_PER_LOCK) {
+            acquireWriteLock();
+            runAndUnlock(requiredNumber, APPLIED_COUNT_PER_LOCK, () -> {});
         }
         acquireWriteLock();
         runAndUnlock(requiredNumber, queue.getChangeCount(), action);
