@@ -9,6 +9,11 @@ One run of each fault on three real nodes, at 40 to 60 requests/s. The first fig
 | Two zones cannot reach each other for 60 s | 12 to 18% of the requests failed or took over 1 s | 2 of 3,605, both in the first second |
 | Every fsync of a leader blocks for 60 s | Write p99 of 1.8 s, and a failed transfer every 2 s | 0 of 3,598; write p99 of 84 ms |
 | One read of a leader blocks for 50 s | Every write of its partition got 429 | 0 of 2,000 |
+| One link drops packets above 1,500 bytes for 22 s | Not measured | 0 of 883 |
+| All links of the controller's leader do | Not measured | 27 of 964, all in the first 6 s, after which it was not ready. 21 were sent to it |
+| A firewall rejects connections to one node for 22 s | It stayed ready | 10 of 882, all in the first 2 s |
+
+So a broken node still costs seconds where a dead one costs half a second. With the blocked fsync, one search had a `lag_ms` of 15 s, which was not traced.
 
 ## Broken links
 
@@ -38,3 +43,18 @@ Refusing puts for any low voter [kept that node alive](bugs/follower-disk-fills-
 ## Recovery beside paused nodes
 
 Each survey waited 4 s for every paused node, and a recovery has many rounds. Only the first waits now. The later ones still call that node, and wait again once it has answered.
+In the simulator, that took the command from 50 to 19 s. The rest is one timeout for each of its phases.
+
+## The degraded time of a zone
+
+Pausing a zone had degraded searches for 3.6 s. The guess was a stall in the failover, but the simulator degrades at most 0.3 s of searches and 0.4 s of writes in 12 runs of a pause, cut or
+power loss. `bench --faults` ran three nodes, the embedder and the generator on 4 cores of an overloaded machine, with outages of 12 s. No search failed through the other gateways.
+
+| Edits/s, searches/s | Fault | Degraded searches in s | Degraded writes in s |
+|---|---|---|---|
+| 100, 100 | Two pauses | 0.3; 0.3 | 0.3; 0.4 |
+| 300, 150 | A pause, a cut, a kill | **3.1; 1.3;** 0.8 | 0.4; 0.2; 0.3 |
+| 300, 150 | Two pauses | **9.4;** 1.0 | 0.5; 0.4 |
+
+A log of the slow calls in the last run showed timeouts at the paused node in the first second. The rest were calls to running nodes, which were slow before the fault too.
+The nodes took 2.6 to 2.9 of the cores at that rate, and the returning one catches up on the same cores. Nothing was changed for it, and separate machines were not measured.

@@ -66,6 +66,7 @@ The model has no fsync delay, learners or snapshots. `WitnessedFenceTest` and `Z
 
 The zone simulation passed its first 6 seeds, and failed 7 of 45 further ones. In three, a voter that is no seed came back empty, and only a controller leader would have told it to
 create its replica. Its witnesses now do. In four, a repair during the first outage had put a majority in the zone that was lost next. Placement has since forbidden that.
+A later seed lost a second zone just after the first had returned. A returning replica had fenced the peers that it heard last, so it now fences nobody for 2 s.
 
 ## Trusting disks
 
