@@ -20,6 +20,12 @@
       <artifactId>worthwise-index</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.worthwise</groupId>
+      <artifactId>worthwise-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -1,5 +1,7 @@
 package com.worthwise.extent;
 
+import java.nio.ByteBuffer;
+
 /** Divides a range of a segment file into blocks, each of which ends with its checksum. */
 public interface BlockLayout {
     SegmentFile file();
@@ -7,7 +9,8 @@ public interface BlockLayout {
     /** Returns the size of the block that starts at {@code fileOffset}. */
     int getBlockBytes(long fileOffset);
 
-    default boolean isIntact(byte[] bytes, int offset, int blockBytes) {
-        return Checksums.isIntact(bytes, offset, blockBytes);
+    /** Checks the remaining bytes of {@code block}, and may consume them. */
+    default boolean isIntact(ByteBuffer block) {
+        return Checksums.isIntact(block);
     }
 }

@@ -1,23 +1,21 @@
 package com.worthwise.extent;
 
+import com.worthwise.runtime.disk.FileRead;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 
-/** A read of one section into a buffer of {@link ReadBuffers.Allocator}. */
+/** A read of one section into {@link ReadBuffers}. */
 public final class BlockRead {
     final FileSection section;
-    final byte[] array;
-    final int arrayOffset;
+    final FileRead fileRead;
+    private final MemorySegment bytes;
 
-    @SuppressWarnings("ByteBufferBackingArray") // The allocator wraps whole arrays.
-    public BlockRead(FileSection section, ReadBuffers.Allocator buffers) {
+    public BlockRead(FileSection section, ReadBuffers buffers) {
         this.section = section;
-        ByteBuffer buffer = buffers.allocateBuffer(section.sizeBytes());
-        array = buffer.array();
-        arrayOffset = buffer.position();
+        fileRead = buffers.createRead(section.layout().file().diskFile, section.offset(), section.sizeBytes());
+        bytes = MemorySegment.ofBuffer(fileRead.target());
     }
 
     public MemorySegment getBytes() {
-        return MemorySegment.ofArray(array).asSlice(arrayOffset, section.sizeBytes());
+        return bytes;
     }
 }

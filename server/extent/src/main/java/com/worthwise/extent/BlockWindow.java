@@ -1,5 +1,7 @@
 package com.worthwise.extent;
 
+import java.nio.ByteBuffer;
+
 /** Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. */
 public final class BlockWindow {
     private static final int MIN_READ_AHEAD_BYTES = 16 << 10;
@@ -16,7 +18,7 @@ public final class BlockWindow {
 
     /** Fills {@code target} with the block at {@code offset}, verifies its checksum, and returns {@code target}. */
     public byte[] readBlock(long offset, byte[] target) {
-        if (!Checksums.isIntact(readBytes(offset, target), 0, target.length)) {
+        if (!Checksums.isIntact(ByteBuffer.wrap(readBytes(offset, target)))) {
             throw segment.file.createCorruption("a checksum does not match", offset);
         }
         return target;

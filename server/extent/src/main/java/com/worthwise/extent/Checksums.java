@@ -10,16 +10,19 @@ public final class Checksums {
     private Checksums() {}
 
     public static void writeChecksum(byte[] bytes, int offset, int blockBytes) {
-        ByteBuffer.wrap(bytes).putInt(offset + blockBytes - BYTES, computeChecksum(bytes, offset, blockBytes));
+        int checksum = computeChecksum(ByteBuffer.wrap(bytes, offset, blockBytes - BYTES));
+        ByteBuffer.wrap(bytes).putInt(offset + blockBytes - BYTES, checksum);
     }
 
-    public static boolean isIntact(byte[] bytes, int offset, int blockBytes) {
-        return ByteBuffer.wrap(bytes).getInt(offset + blockBytes - BYTES) == computeChecksum(bytes, offset, blockBytes);
+    /** Checks the remaining bytes of {@code block}, and changes its position and limit. */
+    public static boolean isIntact(ByteBuffer block) {
+        int checksumIndex = block.limit() - BYTES;
+        return block.getInt(checksumIndex) == computeChecksum(block.limit(checksumIndex));
     }
 
-    private static int computeChecksum(byte[] bytes, int offset, int blockBytes) {
+    private static int computeChecksum(ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, blockBytes - BYTES);
+        checksum.update(bytes);
         return (int) checksum.getValue();
     }
 }

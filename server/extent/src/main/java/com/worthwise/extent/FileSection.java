@@ -1,16 +1,18 @@
 package com.worthwise.extent;
 
+import java.nio.ByteBuffer;
+
 /** Consecutive whole blocks of a segment file, which are read and cached as a unit. */
 public record FileSection(BlockLayout layout, long offset, int sizeBytes) {
     SectionCache.Key createCacheKey() {
         return new SectionCache.Key(layout.file().cacheToken, offset, sizeBytes);
     }
 
-    /** Throws CORRUPT unless the section's bytes at {@code arrayOffset} are intact. */
-    void verifyBlocks(byte[] bytes, int arrayOffset) {
+    /** Throws CORRUPT unless the section's {@code bytes}, from index 0 on, are intact. It changes their position and limit. */
+    void verifyBlocks(ByteBuffer bytes) {
         for (int start = 0; start < sizeBytes; ) {
             int blockBytes = layout.getBlockBytes(offset + start);
-            if (!layout.isIntact(bytes, arrayOffset + start, blockBytes)) {
+            if (!layout.isIntact(bytes.limit(start + blockBytes).position(start))) {
                 throw layout.file().createCorruption("a checksum does not match", offset + start);
             }
             start += blockBytes;

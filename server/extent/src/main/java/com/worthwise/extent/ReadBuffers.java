@@ -1,51 +1,98 @@
 package com.worthwise.extent;
 
+import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.disk.FileRead;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Reuses the arrays of reads, which would otherwise be most of what searches allocate. Thread-safe. */
-public final class ReadBuffers {
-    // With their headers, they fill a region of the collector.
-    private final Pool smallPool = new Pool((128 << 10) - 64, 48);
-    private final Pool largePool = new Pool((1 << 20) - 64, 10);
+/**
+ * The buffers of one search's reads, which are valid until it is closed. For one thread.
+ *
+ * <p>They are ranges of native blocks that the process reuses, so the disk writes a large section to the memory in which it
+ * is scanned. While all blocks are in use, buffers are allocated on the heap.
+ */
+public final class ReadBuffers implements AutoCloseable {
+    /** No budget counts the blocks, so they are as small a share of the node as its AIO contexts. */
+    private static final long POOL_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    /** The most recently used array comes first, because it is most likely in the processor's cache. */
-    private record Pool(int arrayBytes, Deque<byte[]> idleArrays) {
-        Pool(int arrayBytes, int maxIdleCount) {
-            this(arrayBytes, new LinkedBlockingDeque<>(maxIdleCount));
+    private static final Pool SMALL_POOL = new Pool(128 << 10, POOL_BYTES * 3 / 8);
+    private static final Pool LARGE_POOL = new Pool(1 << 20, POOL_BYTES * 5 / 8);
+    private static final int MAX_SMALL_BLOCK_COUNT = 4;
+
+    /** The padding of a smaller read would cost more memory than its copy costs time. */
+    private static final int MIN_PADDED_BYTES = 16 << 10;
+
+    private final List<MemorySegment> blocks = new ArrayList<>();
+    private MemorySegment currentBlock = MemorySegment.NULL;
+    private long usedBytes;
+
+    private static final class Pool {
+        final int blockBytes;
+
+        /** The most recently used block comes first, because it is most likely in the processor's cache. */
+        final Deque<MemorySegment> idleBlocks = new ConcurrentLinkedDeque<>();
+
+        private final AtomicLong remainingBlockCount;
+
+        Pool(int blockBytes, long maxBytes) {
+            this.blockBytes = blockBytes;
+            remainingBlockCount = new AtomicLong(maxBytes / blockBytes);
+        }
+
+        @Nullable
+        MemorySegment takeBlock() {
+            MemorySegment block = idleBlocks.pollFirst();
+            return block != null || remainingBlockCount.getAndDecrement() <= 0
+                    ? block
+                    : Arena.global().allocate(blockBytes, FileRead.ALIGNMENT);
         }
     }
 
-    /** Hands out consecutive ranges of pooled arrays, which are valid until it is closed. For one thread. */
-    public final class Allocator implements AutoCloseable {
-        private final List<byte[]> arrays = new ArrayList<>();
-        private byte[] current = {};
-        private int usedBytes;
-
-        /** Returns a buffer of {@code sizeBytes}, with any content, whose position is its offset in its array. */
-        ByteBuffer allocateBuffer(int sizeBytes) {
-            if (sizeBytes > largePool.arrayBytes) {
-                return ByteBuffer.allocate(sizeBytes);
+    /** Returns a read of {@code sizeBytes} into a new buffer, whose position is 0 and whose content is arbitrary. */
+    FileRead createRead(DiskFile file, long offset, int sizeBytes) {
+        boolean padded = sizeBytes >= MIN_PADDED_BYTES;
+        long leadingBytes = padded ? offset % FileRead.ALIGNMENT : 0;
+        long alignment = padded ? FileRead.ALIGNMENT : Long.BYTES;
+        long rangeBytes = Math.ceilDiv(leadingBytes + sizeBytes, alignment) * alignment;
+        long start = Math.ceilDiv(usedBytes, alignment) * alignment;
+        if (start + rangeBytes > currentBlock.byteSize()) {
+            MemorySegment block = takeBlock(rangeBytes);
+            if (block == null) {
+                return new FileRead(file, offset, ByteBuffer.allocate(sizeBytes));
             }
-            if (usedBytes + sizeBytes > current.length) {
-                Pool pool = sizeBytes <= smallPool.arrayBytes && arrays.size() < 4 ? smallPool : largePool;
-                byte[] idle = pool.idleArrays.pollFirst();
-                current = idle == null ? new byte[pool.arrayBytes] : idle;
-                arrays.add(current);
-                usedBytes = 0;
-            }
-            usedBytes += sizeBytes;
-            return ByteBuffer.wrap(current, usedBytes - sizeBytes, sizeBytes);
+            blocks.add(block);
+            currentBlock = block;
+            start = 0;
         }
+        usedBytes = start + rangeBytes;
+        return new FileRead(
+                file,
+                offset,
+                currentBlock.asSlice(start + leadingBytes, sizeBytes).asByteBuffer(),
+                padded);
+    }
 
-        @Override
-        public void close() {
-            for (byte[] array : arrays) {
-                (array.length == smallPool.arrayBytes ? smallPool : largePool).idleArrays.offerFirst(array);
-            }
+    @Override
+    public void close() {
+        for (MemorySegment block : blocks) {
+            (block.byteSize() == SMALL_POOL.blockBytes ? SMALL_POOL : LARGE_POOL).idleBlocks.addFirst(block);
         }
+        blocks.clear();
+        currentBlock = MemorySegment.NULL;
+    }
+
+    private @Nullable MemorySegment takeBlock(long minBytes) {
+        MemorySegment block = minBytes <= SMALL_POOL.blockBytes && blocks.size() < MAX_SMALL_BLOCK_COUNT
+                ? SMALL_POOL.takeBlock()
+                : null;
+        return block == null && minBytes <= LARGE_POOL.blockBytes ? LARGE_POOL.takeBlock() : block;
     }
 }

@@ -11,14 +11,14 @@ public final class SectionReader implements AutoCloseable {
     private final double logRate;
     private final List<SectionCache.CachedSection> pinnedSections = new ArrayList<>();
     private final List<BlockRead> pendingReads = new ArrayList<>();
-    private final ReadBuffers.Allocator buffers;
     private long uncachedBytes;
+    private final ReadBuffers buffers;
 
     /** {@code logRate} is a result of {@link SectionCache#recordSearch}. */
     public SectionReader(SegmentContext context, double logRate) {
         this.context = context;
         this.logRate = logRate;
-        buffers = context.createAllocator();
+        buffers = new ReadBuffers();
     }
 
     /** Returns memory that holds {@code section} after {@link #readRequestedSections}. */

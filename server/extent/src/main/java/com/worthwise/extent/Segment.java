@@ -145,7 +145,7 @@ public final class Segment implements Layer {
     private ByteString readBlock(long endOffset, int blockBytes) {
         byte[] block = new byte[blockBytes];
         readBytes(endOffset - blockBytes, block, blockBytes);
-        if (!Checksums.isIntact(block, 0, blockBytes)) {
+        if (!Checksums.isIntact(ByteBuffer.wrap(block, 0, blockBytes))) {
             throw file.createCorruption("the checksum of a directory does not match", endOffset - blockBytes);
         }
         return UnsafeByteOperations.unsafeWrap(block, 0, blockBytes - Checksums.BYTES);

@@ -45,7 +45,6 @@ public class SegmentContext {
     private final Semaphore shortMergePermits = new Semaphore(2, true);
     private final Semaphore longMergePermits = new Semaphore(2, true);
 
-    private final ReadBuffers readBuffers = new ReadBuffers();
     private final Executor loadExecutor;
     private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
 
@@ -124,24 +123,20 @@ public class SegmentContext {
                 && cache.mayPrefetchSection(section.sizeBytes(), logRate);
     }
 
-    /** Reads in parts, because an array for a whole section would be a humongous object for the collector. */
+    /** Reads in parts, because a whole section can exceed the read buffers. */
     private void loadSection(FileSection section, MemorySegment target) {
         metrics.cacheLoadBytes.increment(section.sizeBytes());
         for (int start = 0, end = 0; start < section.sizeBytes(); start = end) {
             while (end < section.sizeBytes() && end - start < LOAD_PART_BYTES) {
                 end += section.layout().getBlockBytes(section.offset() + end);
             }
-            try (ReadBuffers.Allocator buffers = createAllocator()) {
+            try (ReadBuffers buffers = new ReadBuffers()) {
                 BlockRead read = new BlockRead(
                         new FileSection(section.layout(), section.offset() + start, end - start), buffers);
                 readBlocks(List.of(read));
                 target.asSlice(start).copyFrom(read.getBytes());
             }
         }
-    }
-
-    public ReadBuffers.Allocator createAllocator() {
-        return readBuffers.new Allocator();
     }
 
     /** Performs {@code reads} as one batch, and verifies their checksums. */
@@ -152,24 +147,20 @@ public class SegmentContext {
         List<FileRead> fileReads = new ArrayList<>(reads.size());
         long byteCount = 0;
         for (BlockRead read : reads) {
-            fileReads.add(new FileRead(
-                    read.section.layout().file().diskFile,
-                    read.section.offset(),
-                    ByteBuffer.wrap(read.array, read.arrayOffset, read.section.sizeBytes())));
+            fileReads.add(read.fileRead);
             byteCount += read.section.sizeBytes();
         }
         disk.readBatch(fileReads);
         metrics.extentReads.increment(reads.size());
         metrics.extentReadBytes.increment((double) byteCount);
-        for (int index = 0; index < reads.size(); index++) {
-            BlockRead read = reads.get(index);
-            if (fileReads.get(index).target().hasRemaining()) {
+        for (BlockRead read : reads) {
+            if (read.fileRead.target().hasRemaining()) {
                 throw read.section
                         .layout()
                         .file()
                         .createCorruption("a segment file is truncated", read.section.offset());
             }
-            read.section.verifyBlocks(read.array, read.arrayOffset);
+            read.section.verifyBlocks(read.fileRead.target());
         }
     }
 }

@@ -3,6 +3,7 @@ package com.worthwise.storage.file;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.worthwise.runtime.disk.FileRead;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A kernel AIO context with an aligned buffer. It lives as long as the process. For use by one thread at a time. */
 final class AioContext {
-    static final int MAX_ALIGNMENT = 4096;
+    static final int MAX_ALIGNMENT = FileRead.ALIGNMENT;
 
     private static final int MAX_REQUEST_COUNT = 128;
     private static final int BUFFER_BYTES = 512 << 10;
@@ -36,7 +37,7 @@ final class AioContext {
     private final long[] results = new long[MAX_REQUEST_COUNT];
     private int usedBytes;
 
-    /** {@code byteCount} bytes for {@code targetIndex} follow {@code paddingBytes} at {@code bufferOffset}. */
+    /** {@code byteCount} bytes for {@code targetIndex} follow {@code paddingBytes} at {@code bufferOffset}, which is -1 if the kernel writes to the target. */
     private record Request(ByteBuffer target, int targetIndex, int bufferOffset, int paddingBytes, int byteCount) {}
 
     private AioContext(long contextId) {
@@ -67,17 +68,30 @@ final class AioContext {
                 completeReads();
             }
             int bufferOffset = alignUp(usedBytes, alignment);
-            long blockOffset = requests.size() * IOCB_BYTES;
-            controlBlocks.set(JAVA_LONG, blockOffset, requests.size());
-            controlBlocks.set(JAVA_INT, blockOffset + IOCB_FILDES, descriptor);
-            controlBlocks.set(JAVA_LONG, blockOffset + IOCB_BUF, buffer.address() + bufferOffset);
-            controlBlocks.set(JAVA_LONG, blockOffset + IOCB_NBYTES, alignedBytes);
-            controlBlocks.set(JAVA_LONG, blockOffset + IOCB_OFFSET, offset - paddingBytes);
-            requests.add(new Request(target, targetIndex, bufferOffset, paddingBytes, byteCount));
+            addRequest(
+                    new Request(target, targetIndex, bufferOffset, paddingBytes, byteCount),
+                    descriptor,
+                    offset - paddingBytes,
+                    buffer.address() + bufferOffset,
+                    alignedBytes);
             usedBytes = bufferOffset + alignedBytes;
             targetIndex += byteCount;
             offset += byteCount;
         }
+    }
+
+    /** Queues a read that the kernel writes to {@code target} itself, which must be {@link FileRead#padded}. */
+    void addPaddedRead(ByteBuffer target, long fileOffset, int descriptor, int alignment) {
+        if (requests.size() == MAX_REQUEST_COUNT) {
+            completeReads();
+        }
+        int paddingBytes = (int) (fileOffset & (alignment - 1));
+        addRequest(
+                new Request(target, target.position(), -1, paddingBytes, target.remaining()),
+                descriptor,
+                fileOffset - paddingBytes,
+                MemorySegment.ofBuffer(target).address() - paddingBytes,
+                alignUp(paddingBytes + target.remaining(), alignment));
     }
 
     /** Submits the queued requests and waits for them. A target advances up to its first short or failed request. */
@@ -98,13 +112,25 @@ final class AioContext {
             Request request = requests.get(index);
             int byteCount = Math.clamp(results[index] - request.paddingBytes, 0, request.byteCount);
             if (request.target.position() == request.targetIndex) {
-                request.target
-                        .put(request.targetIndex, source, request.bufferOffset + request.paddingBytes, byteCount)
-                        .position(request.targetIndex + byteCount);
+                if (request.bufferOffset >= 0) {
+                    request.target.put(
+                            request.targetIndex, source, request.bufferOffset + request.paddingBytes, byteCount);
+                }
+                request.target.position(request.targetIndex + byteCount);
             }
         }
         requests.clear();
         usedBytes = 0;
+    }
+
+    private void addRequest(Request request, int descriptor, long fileOffset, long address, int alignedBytes) {
+        long blockOffset = requests.size() * IOCB_BYTES;
+        controlBlocks.set(JAVA_LONG, blockOffset, requests.size());
+        controlBlocks.set(JAVA_INT, blockOffset + IOCB_FILDES, descriptor);
+        controlBlocks.set(JAVA_LONG, blockOffset + IOCB_BUF, address);
+        controlBlocks.set(JAVA_LONG, blockOffset + IOCB_NBYTES, alignedBytes);
+        controlBlocks.set(JAVA_LONG, blockOffset + IOCB_OFFSET, fileOffset);
+        requests.add(request);
     }
 
     private static int alignUp(int value, int alignment) {

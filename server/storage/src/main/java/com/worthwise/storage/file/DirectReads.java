@@ -38,7 +38,11 @@ final class DirectReads {
                 DirectDescriptor descriptor = ((LocalFile) read.file()).findDirectDescriptor(context);
                 if (descriptor != null && descriptor.tryRetain()) {
                     descriptors.add(descriptor);
-                    context.addRead(read.target(), read.offset(), descriptor.number, descriptor.alignment);
+                    if (read.padded()) {
+                        context.addPaddedRead(read.target(), read.offset(), descriptor.number, descriptor.alignment);
+                    } else {
+                        context.addRead(read.target(), read.offset(), descriptor.number, descriptor.alignment);
+                    }
                 }
             }
         } finally {

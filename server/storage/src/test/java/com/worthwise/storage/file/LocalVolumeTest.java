@@ -7,6 +7,9 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.FileRead;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,5 +83,29 @@ class LocalVolumeTest {
         }
 
         assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, 4999, 5001));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5001, 20_000})
+    @EnabledOnOs(OS.LINUX)
+    void paddedReadWritesOnlyToThePagesOfItsTarget(int sizeBytes) {
+        byte[] content = new byte[12_000];
+        new SplittableRandom(1).nextBytes(content);
+        int pageBytes = FileRead.ALIGNMENT;
+        try (Arena arena = Arena.ofConfined();
+                DiskFile file = new LocalVolume(directory).openFile("file")) {
+            MemorySegment memory = arena.allocate(8L * pageBytes, pageBytes);
+            ByteBuffer target = memory.asSlice(4999, sizeBytes).asByteBuffer();
+            file.write(0, ByteBuffer.wrap(content));
+
+            DirectReads.tryReads(List.of(new FileRead(file, 4999, target, true)));
+
+            assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, 4999, Math.min(sizeBytes, 7001)));
+            assertThat(memory.asSlice(0, pageBytes).toArray(ValueLayout.JAVA_BYTE))
+                    .containsOnly(0);
+            assertThat(memory.asSlice((long) Math.ceilDiv(4999 + sizeBytes, pageBytes) * pageBytes)
+                            .toArray(ValueLayout.JAVA_BYTE))
+                    .containsOnly(0);
+        }
     }
 }

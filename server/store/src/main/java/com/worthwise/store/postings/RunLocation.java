@@ -32,8 +32,8 @@ final class RunLocation implements BlockLayout {
         }
 
         @Override
-        public boolean isIntact(byte[] bytes, int offset, int blockBytes) {
-            return TermRun.isIntact(ByteBuffer.wrap(bytes, offset, blockBytes));
+        public boolean isIntact(ByteBuffer block) {
+            return TermRun.isIntact(block);
         }
     }
 

@@ -182,7 +182,7 @@ final class Slice implements AutoCloseable {
                 ? Long.compare(left.getOffset(), right.getOffset())
                 : left.source.layerIndex - right.source.layerIndex);
         for (int start = 0; start < locations.size(); ) {
-            try (ReadBuffers.Allocator buffers = context.createAllocator()) {
+            try (ReadBuffers buffers = new ReadBuffers()) {
                 List<List<Location>> groups = new ArrayList<>();
                 List<BlockRead> reads = new ArrayList<>();
                 for (int batchBytes = 0; start < locations.size() && batchBytes < MAX_BATCH_BYTES; ) {
