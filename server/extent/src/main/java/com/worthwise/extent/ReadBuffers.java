@@ -1,15 +1,15 @@
 package com.worthwise.extent;
 
+import com.worthwise.index.NativeMemory;
+
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.FileRead;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +23,12 @@ public final class ReadBuffers implements AutoCloseable {
     private static final long POOL_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    private static final Pool SMALL_POOL = new Pool(128 << 10, POOL_BYTES * 3 / 8);
-    private static final Pool LARGE_POOL = new Pool(1 << 20, POOL_BYTES * 5 / 8);
+    /** The kernel pins and describes a huge page at once, which saves a third of the CPU time of a large read. */
+    private static final MemorySegment POOL_MEMORY = NativeMemory.allocatePermanentPages(POOL_BYTES);
+
+    private static final long LARGE_POOL_BYTES = POOL_BYTES * 5 / 8 >> 20 << 20;
+    private static final Pool LARGE_POOL = new Pool(1 << 20, POOL_MEMORY.asSlice(0, LARGE_POOL_BYTES));
+    private static final Pool SMALL_POOL = new Pool(128 << 10, POOL_MEMORY.asSlice(LARGE_POOL_BYTES));
     private static final int MAX_SMALL_BLOCK_COUNT = 4;
 
     /** The padding of a smaller read would cost more memory than its copy costs time. */
@@ -40,19 +44,11 @@ public final class ReadBuffers implements AutoCloseable {
         /** The most recently used block comes first, because it is most likely in the processor's cache. */
         final Deque<MemorySegment> idleBlocks = new ConcurrentLinkedDeque<>();
 
-        private final AtomicLong remainingBlockCount;
-
-        Pool(int blockBytes, long maxBytes) {
+        Pool(int blockBytes, MemorySegment memory) {
             this.blockBytes = blockBytes;
-            remainingBlockCount = new AtomicLong(maxBytes / blockBytes);
-        }
-
-        @Nullable
-        MemorySegment takeBlock() {
-            MemorySegment block = idleBlocks.pollFirst();
-            return block != null || remainingBlockCount.getAndDecrement() <= 0
-                    ? block
-                    : Arena.global().allocate(blockBytes, FileRead.ALIGNMENT);
+            for (long offset = 0; offset + blockBytes <= memory.byteSize(); offset += blockBytes) {
+                idleBlocks.add(memory.asSlice(offset, blockBytes));
+            }
         }
     }
 
@@ -91,8 +87,8 @@ public final class ReadBuffers implements AutoCloseable {
 
     private @Nullable MemorySegment takeBlock(long minBytes) {
         MemorySegment block = minBytes <= SMALL_POOL.blockBytes && blocks.size() < MAX_SMALL_BLOCK_COUNT
-                ? SMALL_POOL.takeBlock()
+                ? SMALL_POOL.idleBlocks.pollFirst()
                 : null;
-        return block == null && minBytes <= LARGE_POOL.blockBytes ? LARGE_POOL.takeBlock() : block;
+        return block == null && minBytes <= LARGE_POOL.blockBytes ? LARGE_POOL.idleBlocks.pollFirst() : block;
     }
 }

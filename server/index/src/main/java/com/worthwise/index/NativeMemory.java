@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.lang.foreign.Arena;
+
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -70,6 +72,14 @@ public final class NativeMemory {
         } catch (Throwable e) {
             throw new IllegalStateException("mmap failed: sizeBytes=" + sizeBytes, e);
         }
+    }
+
+    /** Returns memory that is never freed, aligned to a huge page. It is resident only once touched, if the kernel has huge pages. */
+    public static MemorySegment allocatePermanentPages(long sizeBytes) {
+        MemorySegment mapping = HAS_HUGE_PAGES ? mapHugePages(sizeBytes + HUGE_PAGE_BYTES) : null;
+        return mapping == null
+                ? Arena.global().allocate(sizeBytes, HUGE_PAGE_BYTES)
+                : mapping.asSlice(-mapping.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
     }
 
     static void unmapPages(MemorySegment mapping) {
