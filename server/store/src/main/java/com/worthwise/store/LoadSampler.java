@@ -1,5 +1,7 @@
 package com.worthwise.store;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -11,6 +13,10 @@ final class LoadSampler {
     /** Slightly below a second, so that a tick which is early still takes its sample. */
     private static final long MIN_INTERVAL_MILLIS = 875;
 
+    /** Reading a thread's CPU time is a system call. The interval is odd, because the kinds of reads alternate. */
+    private static final int SHORT_READS_PER_SAMPLE = 7;
+
+    private final AtomicLong shortReadCount = new AtomicLong();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder readNanos = new LongAdder();
     private long sampleMillis;
@@ -23,6 +29,14 @@ final class LoadSampler {
 
     void countRead() {
         readCount.increment();
+    }
+
+    /** Returns the number of reads that the CPU time of the next one stands for, or 0 if it is not to be measured. */
+    int takeSampleWeight(ReadCost cost) {
+        if (cost != ReadCost.LOOKUP && cost != ReadCost.SHORT_SCAN) {
+            return 1;
+        }
+        return shortReadCount.incrementAndGet() % SHORT_READS_PER_SAMPLE == 0 ? SHORT_READS_PER_SAMPLE : 0;
     }
 
     void addReadTime(long cpuNanos) {

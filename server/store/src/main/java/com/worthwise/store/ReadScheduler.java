@@ -345,12 +345,15 @@ final class ReadScheduler implements ReadAdmission {
             requireNotFenced();
             Clock clock = context.environment().getClock();
             long startNanos = clock.getMonotonicNanos();
-            long startCpuNanos = clock.getThreadCpuNanos();
+            int sampleWeight = replica.takeSampleWeight(cost);
+            long startCpuNanos = sampleWeight == 0 ? 0 : clock.getThreadCpuNanos();
             T response = read.apply(store, replica.getFreshness());
             long endNanos = clock.getMonotonicNanos();
             context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
-            replica.recordReadTime(operation.getFirstKey(), clock.getThreadCpuNanos() - startCpuNanos);
+            if (sampleWeight > 0) {
+ replica.recordReadTime(operation.getFirstKey(), sampleWeight * (clock.getThreadCpuNanos() - startCpuNanos));
+}
             // A scan takes long by itself, so only its wait for a thread is a delay.
             long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;
             context.resources().copyBudget().recordRead(delayMillis);

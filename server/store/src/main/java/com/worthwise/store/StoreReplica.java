@@ -194,6 +194,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         loadSampler.countRead();
     }
 
+    /** See {@link LoadSampler#takeSampleWeight}. */
+    int takeSampleWeight(ReadCost cost) {
+        return loadSampler.takeSampleWeight(cost);
+    }
+
     /** Records a read that used {@code cpuNanos} of CPU time. {@code key} is one of its keys, or empty. */
     void recordReadTime(ByteString key, long cpuNanos) {
         loadSampler.addReadTime(cpuNanos);
