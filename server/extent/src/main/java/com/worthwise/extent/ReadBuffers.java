@@ -1,7 +1,6 @@
 package com.worthwise.extent;
 
 import com.worthwise.index.NativeMemory;
-
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.FileRead;
 import java.lang.foreign.MemorySegment;

@@ -1,8 +1,7 @@
 package com.worthwise.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**

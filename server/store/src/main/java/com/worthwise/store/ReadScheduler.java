@@ -352,8 +352,9 @@ final class ReadScheduler implements ReadAdmission {
             context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
             if (sampleWeight > 0) {
- replica.recordReadTime(operation.getFirstKey(), sampleWeight * (clock.getThreadCpuNanos() - startCpuNanos));
-}
+                replica.recordReadTime(
+                        operation.getFirstKey(), sampleWeight * (clock.getThreadCpuNanos() - startCpuNanos));
+            }
             // A scan takes long by itself, so only its wait for a thread is a delay.
             long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;
             context.resources().copyBudget().recordRead(delayMillis);

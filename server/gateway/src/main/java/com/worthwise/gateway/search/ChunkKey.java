@@ -1,10 +1,9 @@
 package com.worthwise.gateway.search;
 
-import com.worthwise.protocol.Keys;
-import org.jspecify.annotations.Nullable;
-
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies a chunk within one search. */
 record ChunkKey(ByteString documentKey, ByteString chunkHash) {
@@ -24,7 +23,9 @@ record ChunkKey(ByteString documentKey, ByteString chunkHash) {
         int hash = 0;
         for (int index = 0; index < Integer.BYTES; index++) {
             hash = hash << Byte.SIZE
-                    | ((documentKey.byteAt(documentHashStart + index) ^ (chunkHash.isEmpty() ? 0 : chunkHash.byteAt(index))) & 0xFF);
+                    | ((documentKey.byteAt(documentHashStart + index)
+                                    ^ (chunkHash.isEmpty() ? 0 : chunkHash.byteAt(index)))
+                            & 0xFF);
         }
         return hash;
     }

@@ -49,6 +49,8 @@ final class FusedRanking implements Ranking {
     private final Set<ChunkKey> fusedChunks = new HashSet<>();
     private final Deque<Candidate> unusedCandidates = new ArrayDeque<>();
     private int roundSize;
+    private int firstRoundSize;
+    private int skippedDocumentCount;
     /** The scaled keyword candidates that wait for the first round's estimated vectors to be read, or null after that. */
     private @Nullable List<Candidate> firstKeywordCandidates;
 
@@ -83,6 +85,7 @@ final class FusedRanking implements Ranking {
     @Override
     public CompletableFuture<?> start(int count) {
         roundSize = count + EXTRA_CANDIDATE_COUNT;
+        firstRoundSize = roundSize;
         return CompletableFuture.allOf(
                         vectors.ranking.start(estimates == null ? roundSize : count), keywords.ranking.start(roundSize))
                 .thenCompose(_ -> estimates == null || !estimates.hasEstimates()
@@ -113,6 +116,11 @@ final class FusedRanking implements Ranking {
 
     @Override
     public void skipDocuments(Set<ByteString> documentKeys) {
+        if (documentKeys.size() > skippedDocumentCount) {
+            // The last round has filled documents, and a longer one would mostly list further chunks of the next ones.
+            skippedDocumentCount = documentKeys.size();
+            roundSize = firstRoundSize;
+        }
         fusedChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
         for (Source source : sources) {
             source.takenChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));

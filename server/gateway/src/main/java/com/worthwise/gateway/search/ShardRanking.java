@@ -84,7 +84,6 @@ final class ShardRanking implements Ranking {
         int candidateCount = Math.min(MAX_SCAN_CANDIDATE_COUNT, REFILL_FACTOR * open.requestedCount());
         if (excludesMore) {
             excludedCountsByShardId.put(shardId, skippedKeys.size());
-            query.getMemory().releaseCandidates(pool.removeDocuments(skippedKeys));
             // The next documents can be as long as the excluded ones, and then most of a longer scan would be skipped
             // too.
             candidateCount = Math.max(firstCandidateCount, Math.min(candidateCount, MAX_EXCLUDING_CANDIDATE_COUNT));
@@ -95,6 +94,9 @@ final class ShardRanking implements Ranking {
 
     @Override
     public void skipDocuments(Set<ByteString> documentKeys) {
+        if (documentKeys.size() > skippedKeys.size()) {
+            query.getMemory().releaseCandidates(pool.removeDocuments(documentKeys));
+        }
         skippedKeys = documentKeys;
     }
 

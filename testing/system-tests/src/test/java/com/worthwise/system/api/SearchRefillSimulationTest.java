@@ -189,8 +189,8 @@ class SearchRefillSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"vector", "keyword"})
-    void doesNotListAllChunksOfDocumentsThatHaveTheirHits(String mode) {
+    @CsvSource({"vector, 2000", "keyword, 2000", "hybrid, 3000"})
+    void doesNotListAllChunksOfDocumentsThatHaveTheirHits(String mode, int maxRequestedCount) {
         int pageCount = 5;
         for (int page = 0; page < pageCount; page++) {
             String paragraph = "apple ".repeat(110 - 20 * page) + "other ".repeat(20 * page);
@@ -217,7 +217,7 @@ class SearchRefillSimulationTest {
 
         assertThat(reply.listHitValues("document_id")).hasSize(pageCount).doesNotHaveDuplicates();
         assertThat(reply.isPartial()).isFalse();
-        assertThat(requestedCounts.stream().mapToInt(Integer::intValue).sum()).isLessThan(2000);
+        assertThat(requestedCounts.stream().mapToInt(Integer::intValue).sum()).isLessThan(maxRequestedCount);
     }
 
     private void rejectOneChunk(TestWorkspace target) {
