@@ -25,8 +25,9 @@ public final class ReadBuffers implements AutoCloseable {
     /** The kernel pins and describes a huge page at once, which saves a third of the CPU time of a large read. */
     private static final MemorySegment POOL_MEMORY = NativeMemory.allocatePermanentPages(POOL_BYTES);
 
-    private static final long LARGE_POOL_BYTES = POOL_BYTES * 5 / 8 >> 20 << 20;
-    private static final Pool LARGE_POOL = new Pool(1 << 20, POOL_MEMORY.asSlice(0, LARGE_POOL_BYTES));
+    private static final int LARGE_BLOCK_BYTES = 1 << 20;
+    private static final long LARGE_POOL_BYTES = POOL_BYTES * 5 / 8 / LARGE_BLOCK_BYTES * LARGE_BLOCK_BYTES;
+    private static final Pool LARGE_POOL = new Pool(LARGE_BLOCK_BYTES, POOL_MEMORY.asSlice(0, LARGE_POOL_BYTES));
     private static final Pool SMALL_POOL = new Pool(128 << 10, POOL_MEMORY.asSlice(LARGE_POOL_BYTES));
     private static final int MAX_SMALL_BLOCK_COUNT = 4;
 
