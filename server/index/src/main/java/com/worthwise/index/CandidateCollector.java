@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  */
 final class CandidateCollector {
     /** Wider than {@link Candidate#SIGN_MARGIN}, because the best estimates are on average above their true scores. */
-    static final float COLLECTION_MARGIN = Candidate.SIGN_MARGIN + 0.75f;
+    static final float COLLECTION_MARGIN = Candidate.SIGN_MARGIN + 1.25f;
 
     private static final int BASE_SHORTLIST_SIZE = 16_000;
     private static final int SHORTLIST_SIZE_PER_RESULT = 10;
