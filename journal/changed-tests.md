@@ -199,3 +199,11 @@ The first plane is now [reserved with its index](large-workspace-serving.md), an
 | `SearchTest.largeWorkspacesDoNotEvict*`, `refusedWorkspace*` | 20 instead of 18 MiB, and 6 instead of 5, for the same contents. Each second plane takes one pass, where the load brought it |
 | `SearchTest.codebookSurvives*` | No row of assignments |
 | The erasure helpers of `SearchTest`, `IndexConsistencyTest` and `IndexPersistenceTest` | An erasure deletes files in the background, so its future need not be complete at once |
+
+## The search path
+
+These changes await a second reader.
+
+| Test | Change |
+|---|---|
+| `QueryEmbedderTest.forbiddenQueryFailsNoOtherQueryOfItsCall` | Five queries instead of one precede the two that share a call, because the first five are now sent at once |

@@ -28,14 +28,12 @@ been shown are in the [README](../README.md#known-issues).
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
-- With 32 pages of 5,000 chunks, searches with `max_hits_per_document=1` took 1.5 to 8.5 s on a loaded machine, and 0.1 s without it.
 - After an embedder's length limit was lowered, the [wait of 30 minutes](bugs/lasting-overload-divides-chunks.md) sent 403,000 failing calls for 300 pages, and short edits of that workspace lagged by 45 s or more. That was one run.
 - With eight refused pages and refused probes, one run of three had embedded only 6 of 30 other pages after 600 s.
 
 ## Clients and gateway
 
 - `import` reads a self-extracting zip as JSON Lines, and one damaged name length prints "cannot read the zip archive: null". Both exit with 1.
-- By reading, `CandidateJoin.readRows` adds up the reservations of its retries, so a search may get 413 below 60 MiB.
 - Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 
