@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Translates readers, attributes and filters to terms for the vector and keyword indexes, with the semantics of {@code DocumentMatcher}.
+ * Translates readers, attributes and filters to terms for the vector indexes, with the semantics of {@code DocumentMatcher}.
  *
  * <pre>
  * reader    = 0xFE | name

@@ -201,7 +201,8 @@ final class ChangeApplier {
                 replacedBytes += row == null ? 0 : row.length;
                 chunkCount = row == null ? 0 : DocumentRows.getChunkCount(row);
             }
-            replacedBytes += chunkCount * (change.getKey().size() + REMOVED_CHUNK_BYTES);
+            replacedBytes +=
+                    chunkCount * (change.getKey().size() + REMOVED_CHUNK_BYTES) + store.estimateDerivedBytes(change);
         }
         metrics.previousRowReads.increment(previousRows.size());
         return changes.subList(0, changeCount);

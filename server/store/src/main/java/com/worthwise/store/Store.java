@@ -32,6 +32,11 @@ public interface Store {
         return true;
     }
 
+    /** Returns the heap that the mutations for {@code change} can take beyond its own size. A batch is applied in parts that bound it. */
+    default long estimateDerivedBytes(Change change) {
+        return 0;
+    }
+
     /** Returns true if the next batch should carry page text. A batch in flight keeps the earlier choice. */
     default boolean needsPageText() {
         return false;

@@ -9,6 +9,8 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -38,5 +40,21 @@ class ReplacedRowsTest {
 
         assertThat(cluster.getCounter(1, "applied.row.reads")).isEqualTo(DOCUMENT_COUNT);
         assertThat(cluster.getCounter(1, "applied.batches")).isEqualTo(DOCUMENT_COUNT / 8.0);
+    }
+
+    @Test
+    void indexesTheNewTitlesOfLongPagesInBoundedParts() {
+        StoreCluster cluster =
+                new StoreCluster(1, Settings.DEFAULTS, StoreCluster.createShard(Role.TEXT, KeyRanges.ALL_KEYS, 1));
+        List<ByteString> keys = StoreCluster.createKeys(WORKSPACE, 20);
+        keys.forEach(key -> cluster.log.putDocument(
+                key, IntStream.range(0, 1000).mapToObj(Integer::toString).toArray(String[]::new)));
+        cluster.waitUntilInSync();
+        double previousCount = cluster.getCounter(1, "applied.batches");
+
+        keys.forEach(key -> cluster.log.patchTitle(key, "renamed"));
+        cluster.assertConverged();
+
+        assertThat(cluster.getCounter(1, "applied.batches") - previousCount).isEqualTo(2);
     }
 }

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
-import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.postings.PostingsCoverage;
@@ -30,6 +29,7 @@ final class PostingsBackfill {
     /** In units of {@link DocumentReader#estimateCost}. */
     private static final int STEP_COST = 2048;
 
+    private static final Duration SPACE_DELAY = Duration.ofSeconds(10);
     private static final Duration METADATA_DELAY = Duration.ofMillis(500);
 
     private final ReplicaHandle replica;
@@ -91,7 +91,9 @@ final class PostingsBackfill {
             LOGGER.info("built the keyword postings: replicaId={}", replica.getReplicaId());
             close();
         } else if (context.environment.getDisk().getSpace().isNearlyFull()) {
-            replica.getLoop().schedule(DiskSpace.RETRY_DELAY, this::startStep);
+            LOGGER.warn(
+                    "building the keyword postings waits for free disk space: replicaId={}", replica.getReplicaId());
+            replica.getLoop().schedule(SPACE_DELAY, this::startStep);
         } else {
             stepRunning = true;
             replica.runOnExecutor(context.backfillExecutor, () -> {

@@ -2,6 +2,7 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The store of a text replica: its rows, and the postings that are written with them. */
 final class SearchableTextStore implements Store {
+    private static final long TERM_BYTES_PER_CHUNK = 512;
+
     private final ReplicaHandle replica;
     private final PostingsDatabase database;
     private final TextStore rows;
@@ -85,6 +88,12 @@ final class SearchableTextStore implements Store {
     @Override
     public boolean needsPreviousRow(Change first) {
         return false;
+    }
+
+    /** A change of the title, or a text that compresses well, has far fewer bytes than its terms. */
+    @Override
+    public long estimateDerivedBytes(Change change) {
+        return TERM_BYTES_PER_CHUNK * ChunkList.countChunks(change.getHeader().getChunkList());
     }
 
     @Override
