@@ -8,9 +8,10 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.store.ReplicaHandle;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,7 +28,7 @@ final class CheckpointFiles {
     final Disk disk;
     private final ReplicaHandle replica;
     private final String directory;
-    private final AtomicInteger pendingDeletionCount = new AtomicInteger();
+    private final Queue<CompletableFuture<?>> pendingDeletions = new ConcurrentLinkedQueue<>();
 
     CheckpointFiles(Disk disk, ReplicaHandle replica) {
         this.disk = disk;
@@ -84,7 +85,7 @@ final class CheckpointFiles {
 
     /** Returns true while a new checkpoint could lose files to a deletion that was requested before it. */
     boolean hasPendingDeletion() {
-        return pendingDeletionCount.get() > 0;
+        return !pendingDeletions.isEmpty();
     }
 
     /** Links the complete files into the copy of the database at {@code databasePath}. */
@@ -99,14 +100,15 @@ final class CheckpointFiles {
         }
     }
 
-    /** Returns once the writers that are cancelled can create no file. */
-    synchronized void waitForWriters() {
-        // Acquiring the monitor suffices.
+    /** Fails the deletions whose tasks the closing replica discards. Afterwards no cancelled writer can create a file. */
+    synchronized void close() {
+        pendingDeletions.forEach(deletion -> deletion.completeExceptionally(new DiskException(
+                DiskException.Kind.CLOSED, "replicaId=" + replica.getReplicaId() + " was closed", null)));
     }
 
     private CompletableFuture<?> deleteDirectories(Predicate<String> isDeleted) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        pendingDeletionCount.incrementAndGet();
+        pendingDeletions.add(result);
         replica.runInBackground(() -> {
             try {
                 synchronized (this) {
@@ -119,7 +121,7 @@ final class CheckpointFiles {
                 result.completeExceptionally(e);
                 throw e;
             } finally {
-                pendingDeletionCount.decrementAndGet();
+                pendingDeletions.removeIf(CompletableFuture::isDone);
             }
         });
         return result;

@@ -210,7 +210,7 @@ public final class ReplicaIndexes {
     public void close() {
         closed = true;
         workspaces.values().forEach(CachedWorkspace::dropIndex);
-        checkpointFiles.waitForWriters();
+        checkpointFiles.close();
     }
 
     /** Thread-safe. */

@@ -380,9 +380,10 @@ final class WorkspaceIndex {
     /** A document starts no task, which would cost more than the change. The next vector, search or {@link #applyQueue} applies it. */
     private void queueChange(QueuedChange change) {
         queue.addChange(change);
-        if (loaded && queue.getSizeBytes() > MAX_UNAPPLIED_BYTES) {
+        boolean applicable = nextLoadKey == null;
+        if (applicable && queue.getSizeBytes() > MAX_UNAPPLIED_BYTES) {
             applyQueue();
-        } else if (loaded && change.needsEncoding()) {
+        } else if (applicable && change.needsEncoding()) {
             startEncoderIfDue();
         }
     }
@@ -425,8 +426,8 @@ final class WorkspaceIndex {
     /** Runs the changes that were queued before the call, and then {@code action}, under the write lock. */
     private void runExclusively(Runnable action) {
         long requiredNumber = queue.getLastSequenceNumber();
-        // Until the index is loaded no search waits for the lock, and most queued changes are discarded.
-        if (loaded) {
+        // Until all keys are loaded no search waits for the lock, and most queued changes are discarded.
+        if (nextLoadKey == null) {
             encodeVectors(requiredNumber);
         }
         // The searches that wait for the lock run between the parts of a long queue.

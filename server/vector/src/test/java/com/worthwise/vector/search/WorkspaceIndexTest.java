@@ -162,6 +162,25 @@ class WorkspaceIndexTest {
     }
 
     @Test
+    void restoreBoundsItsQueueOnceItHasAllDocuments() {
+        index.expectDocuments(
+                new DocumentBatch(database, WORKSPACE_KEY, WORKSPACE_KEY.toByteArray(), 1), new ParsedDocument[0]);
+        byte[] row = DocumentRow.encodeRow(
+                Change.newBuilder().addReaders("r".repeat(100_000)).build(), 0, List.of());
+
+        for (int version = 1; version <= 400; version++) {
+            index.applyDocument(
+                    Keys.createDocumentKey(WORKSPACE_KEY, "page").toByteArray(),
+                    row,
+                    List.of(),
+                    new PendingAge(version, 0));
+        }
+
+        assertThat(index.isLoaded()).isFalse();
+        assertThat(index.getQueuedBytes()).isLessThan(17 << 20);
+    }
+
+    @Test
     void closedIndexIgnoresChangesAndAnswersNoSearch() {
         index.loadBatch(readBatch(database, WORKSPACE_KEY.toByteArray(), 1));
         putDocument("page", 1);
