@@ -44,9 +44,9 @@ final class BlobBatchRead {
         List<FileRead> reads = new ArrayList<>(requests.size());
         for (Request request : requests) {
             BlobFile file = request.locations.getFirst().file;
-            if (request.offset >= file.syncedBytes) {
-                // These bytes are in the page cache, and a direct read would first write them to the disk.
-                file.file.read(request.offset, request.target);
+            if (request.offset + request.target.remaining() > file.syncedBytes) {
+                // The last bytes are in memory, and a direct read would first write them to the disk.
+                file.readRecentBytes(request.offset, request.target);
             } else {
                 reads.add(new FileRead(file.file, request.offset, request.target));
             }

@@ -34,6 +34,9 @@ public final class BlobDatabase implements Database {
 
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
 
+    /** The log writes its archive in batches of a few values. A store's batches are large already. */
+    private static final int ARCHIVE_TAIL_BYTES = 16 << 10;
+
     private final Database delegate;
     private final BlobContext context;
     private final BlobLog log;
@@ -264,7 +267,8 @@ public final class BlobDatabase implements Database {
 
     private static BlobDatabase createDatabase(
             BlobContext context, BlobDirectory directory, List<Table> tables, Function<Runnable, Database> rowOpener) {
-        BlobLog log = new BlobLog(directory, context.tasks, context.minFileBytes);
+        boolean archived = tables.stream().anyMatch(table -> table.layout() == Table.Layout.ARCHIVED_VALUES);
+        BlobLog log = new BlobLog(directory, context.tasks, context.minFileBytes, archived ? ARCHIVE_TAIL_BYTES : 0);
         try {
             return new BlobDatabase(rowOpener.apply(log::syncFiles), tables, context, log);
         } catch (DiskException e) {

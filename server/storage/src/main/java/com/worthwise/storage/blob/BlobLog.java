@@ -1,7 +1,6 @@
 package com.worthwise.storage.blob;
 
 import com.worthwise.runtime.disk.DiskException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +21,7 @@ final class BlobLog {
 
     private final Executor executor;
     private final long minFileBytes;
+    private final int maxTailBytes;
     private final Object syncLock = new Object();
     private @Nullable BlobFile activeFile;
     private long activeFileTargetBytes;
@@ -34,7 +34,9 @@ final class BlobLog {
     private boolean directoryUnsynced;
     private boolean syncScheduled;
 
-    BlobLog(BlobDirectory directory, Executor executor, long minFileBytes) {
+    /** Up to {@code maxTailBytes} of the last values are written only with later ones, or by {@link #syncFiles}. */
+    BlobLog(BlobDirectory directory, Executor executor, long minFileBytes, int maxTailBytes) {
+        this.maxTailBytes = maxTailBytes;
         this.directory = directory;
         this.executor = executor;
         this.minFileBytes = minFileBytes;
@@ -59,13 +61,9 @@ final class BlobLog {
         // If the write fails, the next one goes to a new file.
         activeFile = null;
         nextAddress = address + 1;
-        ByteBuffer buffer = directory.context.appendBuffers.acquireBuffer();
-        BufferedFileWriter writer = new BufferedFileWriter(file.file, file.sizeBytes, buffer);
-        values.forEach(value -> writer.writeBytes(ByteBuffer.wrap(value)));
-        writer.flushBuffer();
-        directory.context.appendBuffers.releaseBuffer(buffer);
-        addUnsyncedBytes(file, address - file.getEndAddress(), created);
-        file.sizeBytes = address - file.startAddress;
+        long byteCount = address - file.getEndAddress();
+        file.appendValues(values, byteCount, maxTailBytes, directory.context.appendBuffers);
+        addUnsyncedBytes(file, byteCount, created);
         if (created) {
             activeFileTargetBytes = getTargetFileBytes();
         }
@@ -93,7 +91,8 @@ final class BlobLog {
             }
             for (BlobFile file : files) {
                 try {
-                    long sizeBytes = file.sizeBytes;
+                    file.writeTail(directory.context.appendBuffers);
+                    long sizeBytes = file.writtenBytes;
                     directory.context.syncFile(file.file);
                     file.syncedBytes = sizeBytes;
                     if (syncsDirectory) {

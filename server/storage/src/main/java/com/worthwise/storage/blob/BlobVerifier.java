@@ -50,6 +50,10 @@ final class BlobVerifier {
     private void verifyValue(BlobFile file, BlobReference reference) {
         CRC32C checksum = new CRC32C();
         long offset = file.findOffset(reference.address(), reference.length());
+        if (offset >= file.writtenBytes) {
+            // The value is not on the disk yet.
+            return;
+        }
         for (long endOffset = offset + reference.length(); offset < endOffset; ) {
             if (!file.equals(bufferedFile) || offset < bufferOffset || offset >= bufferOffset + buffer.limit()) {
                 bufferedFile = file;

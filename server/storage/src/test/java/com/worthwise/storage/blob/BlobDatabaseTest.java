@@ -43,7 +43,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlobDatabaseTest {
     private static final Table STEPS = new Table("steps", Table.Layout.SMALL_VALUES);
     private static final Table PAGES = new Table("pages", Table.Layout.LARGE_VALUES);
-    private static final List<Table> TABLES = List.of(STEPS, PAGES);
+    /** With this table, the database keeps its last values in memory. */
+    private static final Table ARCHIVE = new Table("archive", Table.Layout.ARCHIVED_VALUES);
+
     private static final int KEY_COUNT = 200;
     private static final int FILE_BYTES = 16 << 10;
     private static final byte[] NO_KEY = {};
@@ -62,12 +64,16 @@ class BlobDatabaseTest {
     @AutoClose
     private final ExecutorService executor = Executors.newCachedThreadPool();
 
+    private final List<Table> tables = new ArrayList<>(List.of(STEPS, PAGES));
     private final AtomicInteger syncCount = new AtomicInteger();
 
     /** Collections flush at any time, so each batch stores its step, which tells what a reopened database must hold. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2, 3, 4, 5})
     void matchesSortedMapAcrossCollectionsSnapshotsCheckpointsAndRestarts(long seed) {
+        if (seed > 3) {
+            tables.add(ARCHIVE);
+        }
         SplittableRandom random = new SplittableRandom(seed);
         List<NavigableMap<Integer, byte[]>> models = new ArrayList<>(List.of(new TreeMap<>()));
         String path = "db";
@@ -101,7 +107,29 @@ class BlobDatabaseTest {
     }
 
     @Test
-    void readsCompletedWritesAndBoundsSpaceDuringCollections() throws Exception {
+    void archiveWritesSmallValuesWithTheNextFlush() throws Exception {
+        tables.add(ARCHIVE);
+        byte[] value = {1, 2, 3};
+        try (Database database = openDatabase("db")) {
+            putPage(database, encodeInt(0), value);
+            assertThat(root.resolve("db/blobs").resolve(BlobFile.formatName(1, BlobFile.APPENDED_SUFFIX))).isEmptyFile();
+            database.flush();
+            putPage(database, encodeInt(1), value);
+
+            assertThat(database.getValues(PAGES, List.of(encodeInt(0), encodeInt(1)))).containsExactly(value, value);
+            database.verifyChecksums();
+        }
+        try (Database database = openDatabase("db")) {
+            assertThat(database.getValue(PAGES, encodeInt(0))).isEqualTo(value);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsCompletedWritesAndBoundsSpaceDuringCollections(boolean archived) throws Exception {
+        if (archived) {
+            tables.add(ARCHIVE);
+        }
         List<byte[]> keys = IntStream.range(0, KEY_COUNT)
                 .mapToObj(BlobDatabaseTest::encodeInt)
                 .toList();
@@ -211,14 +239,14 @@ class BlobDatabaseTest {
     private Database openDatabase(String path, TaskRunner tasks) {
         LocalVolume volume = new LocalVolume(root);
         return BlobDatabase.openDatabase(
-                new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES), path, TABLES, flushHook -> {
-                    Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, TABLES, () -> {
+                new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES), path, tables, flushHook -> {
+                    Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, tables, () -> {
                         flushHook.run();
                         syncCount.incrementAndGet();
                     });
                     return new CachingDatabase(
                             rows,
-                            TABLES,
+                            tables,
                             new RowMemory(1 << 16, new BufferBudget(1 << 20, executor), ByteBuffer::allocate),
                             4096,
                             executor);
