@@ -62,7 +62,7 @@ final class LogContext {
                         .mapToLong(PartitionReplica::getVersionMapBytes)
                         .sum());
         writeContext = new WriteContext(
-                environment.getClock(),
+                environment.getClock(), environment::getCpuUtilization,
                 environment.getWorkerExecutor(),
                 LogSettings.readWriteLimits(settings),
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),

@@ -1,5 +1,7 @@
 package com.worthwise.log.write;
 
+import java.util.function.DoubleSupplier;
+
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
@@ -8,10 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the prepared requests of a partition become an entry. They wait for the previous entry and for the requests that workers
  * are still preparing, but at most for the linger. So an idle partition adds no delay, and entries grow with the commit time.
+ * While the CPU is scarce, they also wait half a linger for the rest of their round.
  * A token bucket allows two entries for each linger, in case the requests of a round do not arrive together. Thread-safe.
  */
 final class EntryTrigger {
+    /** Above this, a gateway's rounds are at least twice the default linger apart. */
+    private static final double MAX_SPARE_UTILIZATION = 0.25;
+
     private final EventLoop loop;
+    private final DoubleSupplier cpuUtilization;
     private final Clock clock;
     private final WriteQueue queue;
     private final Duration linger;
@@ -23,8 +30,9 @@ final class EntryTrigger {
     private long nextEntryNanos;
 
     /** {@code proposeEntries} runs on {@code loop}, and must propose entries while {@link #isEntryDue} and nothing else blocks it. */
-    EntryTrigger(EventLoop loop, Clock clock, WriteQueue queue, Duration linger, Runnable proposeEntries) {
+    EntryTrigger(EventLoop loop, Clock clock, DoubleSupplier cpuUtilization, WriteQueue queue, Duration linger, Runnable proposeEntries) {
         this.loop = loop;
+        this.cpuUtilization = cpuUtilization;
         this.clock = clock;
         nextEntryNanos = clock.getMonotonicNanos() - linger.toNanos();
         this.queue = queue;
@@ -49,15 +57,18 @@ final class EntryTrigger {
             }
             return false;
         }
-        long tokenWaitNanos = nextEntryNanos - clock.getMonotonicNanos();
+        long waitNanos = nextEntryNanos - clock.getMonotonicNanos();
+        if (cpuUtilization.getAsDouble() > MAX_SPARE_UTILIZATION) {
+            waitNanos = Math.max(waitNanos, linger.toNanos() / 2);
+        }
         if (lingerExpired
                 || queue.hasFullEntry()
-                || (tokenWaitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
+                || (waitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {
             return true;
         }
         if (lingerTask == null) {
             lingerTask =
-                    loop.schedule(tokenWaitNanos > 0 ? Duration.ofNanos(tokenWaitNanos) : linger, this::expireLinger);
+                    loop.schedule(waitNanos > 0 ? Duration.ofNanos(waitNanos) : linger, this::expireLinger);
         }
         return false;
     }
