@@ -207,3 +207,11 @@ These changes await a second reader.
 | Test | Change |
 |---|---|
 | `QueryEmbedderTest.forbiddenQueryFailsNoOtherQueryOfItsCall` | Five queries instead of one precede the two that share a call, because the first five are now sent at once |
+
+## Rounds of writes, not yet reviewed
+
+| Test | Change |
+|---|---|
+| `WriteSimulationTest.overloadRefusesPutsBeforeWriting*` | One delete instead of two precedes the burst. The second used up the immediate flush of an interval, which no longer exists |
+| The log's and the protocol's tests of deltas | A put that can become a delta has compressed instead of plain text |
+| `LegacyWritesTest.lateReopening*` | No longer expected to fail. It requires the exact refusal, and that the `deleted_version` reopens |

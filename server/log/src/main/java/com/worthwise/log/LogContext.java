@@ -62,7 +62,8 @@ final class LogContext {
                         .mapToLong(PartitionReplica::getVersionMapBytes)
                         .sum());
         writeContext = new WriteContext(
-                environment.getClock(), environment::getCpuUtilization,
+                environment.getClock(),
+                environment::getCpuUtilization,
                 environment.getWorkerExecutor(),
                 LogSettings.readWriteLimits(settings),
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),

@@ -352,7 +352,8 @@ final class WritePipelineTest {
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
         WriteContext context = new WriteContext(
-                node.getClock(), node::getCpuUtilization,
+                node.getClock(),
+                node::getCpuUtilization,
                 Runnable::run,
                 LogSettings.readWriteLimits(Settings.DEFAULTS),
                 new WriteMemory(Long.MAX_VALUE),

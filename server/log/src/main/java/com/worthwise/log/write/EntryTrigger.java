@@ -1,10 +1,9 @@
 package com.worthwise.log.write;
 
-import java.util.function.DoubleSupplier;
-
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,13 @@ final class EntryTrigger {
     private long nextEntryNanos;
 
     /** {@code proposeEntries} runs on {@code loop}, and must propose entries while {@link #isEntryDue} and nothing else blocks it. */
-    EntryTrigger(EventLoop loop, Clock clock, DoubleSupplier cpuUtilization, WriteQueue queue, Duration linger, Runnable proposeEntries) {
+    EntryTrigger(
+            EventLoop loop,
+            Clock clock,
+            DoubleSupplier cpuUtilization,
+            WriteQueue queue,
+            Duration linger,
+            Runnable proposeEntries) {
         this.loop = loop;
         this.cpuUtilization = cpuUtilization;
         this.clock = clock;
@@ -67,8 +72,7 @@ final class EntryTrigger {
             return true;
         }
         if (lingerTask == null) {
-            lingerTask =
-                    loop.schedule(waitNanos > 0 ? Duration.ofNanos(waitNanos) : linger, this::expireLinger);
+            lingerTask = loop.schedule(waitNanos > 0 ? Duration.ofNanos(waitNanos) : linger, this::expireLinger);
         }
         return false;
     }

@@ -90,7 +90,12 @@ public final class LeaderWriter {
         overlay = new RowOverlay(state);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
         trigger = new EntryTrigger(
-                group.getEventLoop(), clock, context.cpuUtilization(), queue, context.limits().linger(), this::proposeQueuedWrites);
+                group.getEventLoop(),
+                clock,
+                context.cpuUtilization(),
+                queue,
+                context.limits().linger(),
+                this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
         admission = new BacklogAdmission(context.limits(), state, tracker);

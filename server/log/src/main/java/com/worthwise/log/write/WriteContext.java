@@ -1,14 +1,19 @@
 package com.worthwise.log.write;
 
-import java.util.function.DoubleSupplier;
-
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.Clock;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /** What the writers of all partitions of a node share. */
 public record WriteContext(
-        Clock clock, DoubleSupplier cpuUtilization, Executor workers, WriteLimits limits, WriteMemory memory, long minFreeDiskBytes, Metrics metrics) {
+        Clock clock,
+        DoubleSupplier cpuUtilization,
+        Executor workers,
+        WriteLimits limits,
+        WriteMemory memory,
+        long minFreeDiskBytes,
+        Metrics metrics) {
     /** The events of the write path that are counted. */
     public interface Metrics {
         void recordEntry(int operationCount, int deltaCount);

@@ -16,13 +16,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class EntryTriggerTest {
     @ParameterizedTest
     @CsvSource({"0.1, false, 0", "0.6, false, 5", "0.1, true, 10"})
-    void writeWaitsOnlyForAnUnappliedEntryOrOnABusyNode(double cpuUtilization, boolean entryUnapplied, int expectedMillis) {
+    void writeWaitsOnlyForAnUnappliedEntryOrOnABusyNode(
+            double cpuUtilization, boolean entryUnapplied, int expectedMillis) {
         Simulation simulation = new Simulation(1);
         SimulatedNode node = simulation.startNode("log:1", Settings.DEFAULTS);
         WriteQueue queue = new WriteQueue(Long.MAX_VALUE);
         AtomicBoolean proposed = new AtomicBoolean();
         EntryTrigger trigger = new EntryTrigger(
-                node.createEventLoop("group"), node, () -> cpuUtilization, queue, Duration.ofMillis(10), () -> proposed.set(true));
+                node.createEventLoop("group"),
+                node,
+                () -> cpuUtilization,
+                queue,
+                Duration.ofMillis(10),
+                () -> proposed.set(true));
         if (entryUnapplied) {
             trigger.recordProposedEntry();
         }

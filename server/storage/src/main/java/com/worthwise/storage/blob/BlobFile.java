@@ -1,13 +1,12 @@
 package com.worthwise.storage.blob;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-import com.worthwise.storage.BufferPool;
-
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.storage.BufferPool;
 import com.worthwise.storage.file.Volume;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +114,11 @@ final class BlobFile {
         synchronized (this) {
             fileByteCount = Math.clamp(writtenBytes - offset, 0, target.remaining());
             if (tail != null && fileByteCount < target.remaining()) {
-                target.put(fileByteCount, tail, (int) (offset + fileByteCount - writtenBytes), target.remaining() - fileByteCount);
+                target.put(
+                        fileByteCount,
+                        tail,
+                        (int) (offset + fileByteCount - writtenBytes),
+                        target.remaining() - fileByteCount);
             }
         }
         if (fileByteCount > 0) {

@@ -112,11 +112,13 @@ class BlobDatabaseTest {
         byte[] value = {1, 2, 3};
         try (Database database = openDatabase("db")) {
             putPage(database, encodeInt(0), value);
-            assertThat(root.resolve("db/blobs").resolve(BlobFile.formatName(1, BlobFile.APPENDED_SUFFIX))).isEmptyFile();
+            assertThat(root.resolve("db/blobs").resolve(BlobFile.formatName(1, BlobFile.APPENDED_SUFFIX)))
+                    .isEmptyFile();
             database.flush();
             putPage(database, encodeInt(1), value);
 
-            assertThat(database.getValues(PAGES, List.of(encodeInt(0), encodeInt(1)))).containsExactly(value, value);
+            assertThat(database.getValues(PAGES, List.of(encodeInt(0), encodeInt(1))))
+                    .containsExactly(value, value);
             database.verifyChecksums();
         }
         try (Database database = openDatabase("db")) {
