@@ -215,3 +215,14 @@ These changes await a second reader.
 | `WriteSimulationTest.overloadRefusesPutsBeforeWriting*` | One delete instead of two precedes the burst. The second used up the immediate flush of an interval, which no longer exists |
 | The log's and the protocol's tests of deltas | A put that can become a delta has compressed instead of plain text |
 | `LegacyWritesTest.lateReopening*` | No longer expected to fail. It requires the exact refusal, and that the `deleted_version` reopens |
+
+## Index workers, and splits around a busy workspace
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `SearchTest.searchAgreesWithExactSearchUnderChurn`, `VectorCluster.assertConverged` | Workers now add a vector to the index after it has stopped being pending, and freshness reports that. The search passes `min_version`, and the helper also waits for the index's freshness. The assertions are the same |
+| `PlannerTest.isolatesAHotWorkspaceOnlyIfItSharesItsPartition`, `postponesTheIsolationOfAWorkspaceDuringItsImport` | The other workspaces now write 1,000 times a second, without which there is no isolation |
+| `PlannerLoadTest.splitsTheShardsOfAWorkspaceWith20000EditsPerSecondBeforeIsolatingIt` | It requires no isolation while the others are idle, and the isolation once they write |
+| `KernelsTest.postingEstimatesAreIdentical` | It follows the kernel's new arguments, with up to 128 groups instead of 8 |
