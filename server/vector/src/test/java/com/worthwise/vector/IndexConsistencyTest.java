@@ -15,6 +15,7 @@ import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.VectorTables;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,10 +190,9 @@ class IndexConsistencyTest {
         double trainingCount = replica.getMeter("index.trainings");
         cluster.log.patchReaders("w", "document0", "*");
         cluster.runFor(100);
-        replica.handle
-                .getLoop()
-                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isNotCompletedExceptionally());
+        CompletableFuture<?> erasure = replica.startErasure();
         cluster.runFor(1000);
+        assertThat(erasure).isCompleted();
         assertThat(replica.getMeter("index.trainings")).isEqualTo(trainingCount + 1);
     }
 

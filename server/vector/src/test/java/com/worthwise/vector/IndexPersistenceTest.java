@@ -253,12 +253,11 @@ class IndexPersistenceTest {
         cluster.log.deleteDocument("w", "page0");
         cluster.assertConverged();
         TestReplica replica = cluster.getReplica(1);
-        replica.handle
-                .getLoop()
-                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isNotCompletedExceptionally());
+        CompletableFuture<?> erasure = replica.startErasure();
 
         loadIndex(1);
 
+        assertThat(erasure).isCompleted();
         assertThat(replica.getMeter("index.trainings")).isZero();
         assertThat(replica.countRows(VectorTables.MODEL)).isEqualTo(MODEL_ROW_COUNT);
     }

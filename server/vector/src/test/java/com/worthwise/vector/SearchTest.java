@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -468,10 +469,9 @@ class SearchTest {
     private void eraseRemovedContent() {
         cluster.assertConverged();
         TestReplica replica = cluster.getReplica(2);
-        replica.handle
-                .getLoop()
-                .execute(() -> assertThat(replica.store.eraseRemovedContent()).isNotCompletedExceptionally());
+        CompletableFuture<?> erasure = replica.startErasure();
         cluster.runFor(1000);
+        assertThat(erasure).isCompleted();
     }
 
     private ReadCost estimateCost(String workspaceId, boolean exact) {

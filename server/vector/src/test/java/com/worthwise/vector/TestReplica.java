@@ -118,6 +118,11 @@ final class TestReplica implements ReadAdmission {
         return store != null && handle.getAppliedVersion() == log.history.size();
     }
 
+    CompletableFuture<?> startErasure() {
+        return CompletableFuture.supplyAsync(() -> store.eraseRemovedContent(), handle.getLoop())
+                .thenCompose(erasure -> erasure);
+    }
+
     double getMeter(String name) {
         return node.getMeterRegistry()
                 .get("worthwise.vector." + name)
