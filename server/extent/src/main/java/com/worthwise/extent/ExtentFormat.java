@@ -39,7 +39,7 @@ public interface ExtentFormat {
         return 64 << 20;
     }
 
-    /** Returns false if a workspace is costly to search in many parts of one segment, which no merge would join. */
+    /** Returns false if a large workspace is costly to search in many parts or segments, which an import or a copy would leave. */
     default boolean allowsManyParts() {
         return true;
     }

@@ -49,10 +49,10 @@ final class MergePolicy {
     }
 
     /**
-     * Returns the newest segments, if edits have made them a level, or else an empty list. Levels about double in size from one to the next
+     * Returns the newest segments, if they form a level, or else an empty list. Levels about double in size from one to the next
      * older, so a workspace has few extents. The oldest segment is left to a collection.
      */
-    static List<Segment> selectLevel(List<Segment> segments, Collection<Segment> busySegments) {
+    static List<Segment> selectLevel(List<Segment> segments, Collection<Segment> busySegments, boolean exemptsImports) {
         long replicaBytes = segments.stream().mapToLong(Segment::getSizeBytes).sum();
         long newerBytes = 0;
         long itemCount = 0;
@@ -64,7 +64,7 @@ final class MergePolicy {
             removedCount += segment.descriptor.getRemovedCount();
             if (LEVEL_RATIO * (double) newerBytes > (double) segment.getSizeBytes()
                     && (double) (newerBytes + segment.getSizeBytes()) >= MIN_LEVEL_SHARE * (double) replicaBytes
-                    && (double) removedCount >= MIN_EDITED_SHARE * (double) itemCount) {
+                    && (!exemptsImports || (double) removedCount >= MIN_EDITED_SHARE * (double) itemCount)) {
                 selectedEnd = index + 1;
             }
             newerBytes += segment.getSizeBytes();

@@ -98,7 +98,7 @@ final class MergeScheduler {
     private synchronized List<Segment> selectSegments() {
         List<Segment> segments = layers.getSegments();
         List<Segment> similarSegments = MergePolicy.selectSimilarSegments(segments, busySegments);
-        return similarSegments.isEmpty() ? MergePolicy.selectLevel(segments, busySegments) : similarSegments;
+        return similarSegments.isEmpty() ? MergePolicy.selectLevel(segments, busySegments, context.format.allowsManyParts()) : similarSegments;
     }
 
     private long estimateOutputBytes(List<Segment> segments) {
