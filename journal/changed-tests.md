@@ -226,3 +226,17 @@ These await a second reader.
 | `PlannerTest.isolatesAHotWorkspaceOnlyIfItSharesItsPartition`, `postponesTheIsolationOfAWorkspaceDuringItsImport` | The other workspaces now write 1,000 times a second, without which there is no isolation |
 | `PlannerLoadTest.splitsTheShardsOfAWorkspaceWith20000EditsPerSecondBeforeIsolatingIt` | It requires no isolation while the others are idle, and the isolation once they write |
 | `KernelsTest.postingEstimatesAreIdentical` | It follows the kernel's new arguments, with up to 128 groups instead of 8 |
+
+## Postings for every workspace
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `PostingsIndexTest`, `ConcurrentSearchTest`, `TextScanTest`, `CutOverConditionTest` | Deleted with the Lucene index, the text scan and the wait for a build. `PostingsDatabaseTest` compares the new postings with a plain scan |
+| `KeywordScanDeadlineTest` | Deleted with the scan. `PostingsDatabaseTest` covers a search that nears its deadline |
+| `KeywordIndexSimulationTest` | The property test also compares scores. Tests of the queue and of lazy builds became tests that only new chunks are indexed. Erasure looks for IDs and readers, because terms are hashes; `PostingsDatabaseTest` compares the erased bytes |
+| `KeywordAvailabilitySimulationTest` | The same assertions during a backfill, in place of a first build. A split no longer waits, and must give complete postings. The test of an older format moved to `PostingsDatabaseTest` |
+| `ReadTest.patchDoesNotRewritePage` | The batch now also has postings. It still must not have a text row |
+| `RestartFaultTest` | One test is renamed: its Lucene file now stands for one of an earlier release |
+| `LowDiskCompactionTest`, `ErasureTest`, `UpgradeTest` | They no longer set the two removed settings |

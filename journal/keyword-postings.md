@@ -1,5 +1,7 @@
 # Scans or postings for keyword search
 
+[Term runs for every workspace](postings-storage.md) have replaced this design.
+
 The mean workspace has 83 chunks, and edits outnumber searches four to one. Scoring stored text costs an edit nothing, but a large
 workspace needs postings. Two targets conflict: a first search within 200 ms at any size, and at most 5% for the default mode.
 

@@ -24,4 +24,5 @@ The estimate was too hopeful. A buffer is about 1/200 of its replica, so a colle
 reads are of records, which no merge spares. Levels lower the reads by 9%, and the bytes not at all: those follow the garbage. Without levels the reads rose from 2.13 in
 the first round to 2.60 in the fourth, and with them from 2.06 to 2.49. Then collections keep both from rising further.
 
-Segments of an import are exempt, by their small share of ended items. They mostly hold different workspaces, and levels would rewrite them more often.
+The vector segments of an import are exempt, by their small share of ended items. They mostly hold different workspaces, and levels would rewrite them more often.
+Postings are not: an import of 945,000 chunks left ten segments, and each multiplies the term lookups of a search.

@@ -98,7 +98,9 @@ final class MergeScheduler {
     private synchronized List<Segment> selectSegments() {
         List<Segment> segments = layers.getSegments();
         List<Segment> similarSegments = MergePolicy.selectSimilarSegments(segments, busySegments);
-        return similarSegments.isEmpty() ? MergePolicy.selectLevel(segments, busySegments, context.format.allowsManyParts()) : similarSegments;
+        return similarSegments.isEmpty()
+                ? MergePolicy.selectLevel(segments, busySegments, context.format.allowsManyParts())
+                : similarSegments;
     }
 
     private long estimateOutputBytes(List<Segment> segments) {

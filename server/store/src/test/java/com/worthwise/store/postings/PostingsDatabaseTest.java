@@ -168,21 +168,23 @@ class PostingsDatabaseTest {
     }
 
     @Test
-void importLeavesFewSegments() {
-startNode(8_000_000, 0);
-for (int index = 0; index < 1400; index++) {
-putPage(createKey("large", index), "title", "u1", createTexts(5));
-if (index % 200 == 199) {
-// The second flush finds the replica idle.
-database.flush();
-database.flush();
-simulation.runFor(Duration.ofSeconds(1));
-}}
+    void importLeavesFewSegments() {
+        startNode(8_000_000, 0);
+        for (int index = 0; index < 1400; index++) {
+            putPage(createKey("large", index), "title", "u1", createTexts(5));
+            if (index % 200 == 199) {
+                // The second flush finds the replica idle.
+                database.flush();
+                database.flush();
+                simulation.runFor(Duration.ofSeconds(1));
+            }
+        }
 
-assertThat(node.getDisk().listDirectory("text/segments")).hasSizeLessThanOrEqualTo(4);
-}
+        assertThat(node.getDisk().listDirectory("text/segments")).hasSizeLessThanOrEqualTo(4);
+    }
 
-@Test void uncachedSearchOfALargeWorkspaceReadsLittleOfIt() {
+    @Test
+    void uncachedSearchOfALargeWorkspaceReadsLittleOfIt() {
         startNode(8_000_000, 0);
         importLargeWorkspace();
 
