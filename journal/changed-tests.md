@@ -118,7 +118,7 @@ the cases with 429 less strict for it. As it proposed, only the cases with 500 h
 
 ## With reversible embedder verdicts
 
-No second reader has checked these yet.
+The next section has a second reader's verdicts on these.
 
 | Test | Change | Reason |
 |---|---|---|
@@ -153,7 +153,7 @@ A second reader (a model), who wrote none of these changes, compared them with `
 | `TransitionTest` | Ignores paths that start with `timeline` | As strict, but for the prefix | It ignores exactly the two files |
 | `PlannerPropertyTest` | Drains a wholly lost zone, and expects five controller voters only where no zone gets three | The voter count follows the new rule exactly. The drain was weaker: it also hid whether stores leave a lost zone without one | The stores must have left before the drain |
 
-## Changes that still need a second reader
+## With the bucket as a witness, and gray failures
 
 | Test | Change |
 |---|---|
@@ -180,16 +180,16 @@ A second reader (a model) compared these with `bf7e083`.
 
 `AdminApiTest.listsNodesAndTheShardsOfOneWorkspace` failed once in a full run, seconds after its shared cluster had started: one log node was `unknown`,
 which a controller leader reports only in its first seconds, for a node without a heartbeat. The cause of that election was not traced. The test now reads
-the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions. It awaits a second reader.
+the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions.
 
 ## Two tests that edit one chunk in quick succession
 
 `EmbedderFaultsTest.refusedChunkDelaysNoEditOfAnotherWorkspace` and `PendingChunksTest.discardsResultThatArrivesAfterItsChunkWasReplaced` need each save to reach the
-embedder, which [coalescing](typing-sessions.md) prevents on purpose. They now set `vector.coalescing_interval = 0s`, with the same workload and assertions. They await a second reader.
+embedder, which [coalescing](typing-sessions.md) prevents on purpose. They now set `vector.coalescing_interval = 0s`, with the same workload and assertions.
 
 ## The first residual plane and the checkpoint
 
-The first plane is now [reserved with its index](large-workspace-serving.md), and the document table and sections count as its memory. These changes await a second reader.
+The first plane is now [reserved with its index](large-workspace-serving.md), and the document table and sections count as its memory.
 
 | Test | Change |
 |---|---|
@@ -202,13 +202,11 @@ The first plane is now [reserved with its index](large-workspace-serving.md), an
 
 ## The search path
 
-These changes await a second reader.
-
 | Test | Change |
 |---|---|
 | `QueryEmbedderTest.forbiddenQueryFailsNoOtherQueryOfItsCall` | Five queries instead of one precede the two that share a call, because the first five are now sent at once |
 
-## Rounds of writes, not yet reviewed
+## Rounds of writes
 
 | Test | Change |
 |---|---|
@@ -217,8 +215,6 @@ These changes await a second reader.
 | `LegacyWritesTest.lateReopening*` | No longer expected to fail. It requires the exact refusal, and that the `deleted_version` reopens |
 
 ## Index workers, and splits around a busy workspace
-
-These await a second reader.
 
 | Test | Change |
 |---|---|
@@ -229,8 +225,6 @@ These await a second reader.
 
 ## Postings for every workspace
 
-These await a second reader.
-
 | Test | Change |
 |---|---|
 | `PostingsIndexTest`, `ConcurrentSearchTest`, `TextScanTest`, `CutOverConditionTest` | Deleted with the Lucene index, the text scan and the wait for a build. `PostingsDatabaseTest` compares the new postings with a plain scan |
@@ -240,3 +234,23 @@ These await a second reader.
 | `ReadTest.patchDoesNotRewritePage` | The batch now also has postings. It still must not have a text row |
 | `RestartFaultTest` | One test is renamed: its Lucene file now stands for one of an earlier release |
 | `LowDiskCompactionTest`, `ErasureTest`, `UpgradeTest` | They no longer set the two removed settings |
+
+## Verdicts on the changes from the witness to the postings
+
+A second reader (a model), who wrote none of the changes from "With the bucket as a witness" on, read their diffs. It did not read those of the tests of deltas and of
+`LegacyWritesTest.lateReopening*`, whose present assertions are exact.
+
+| Test | Verdict |
+|---|---|
+| The vector tests' erasure helpers | Weaker: they accepted a future that never completes. They now require its completion |
+| `SearchTest.indexThatWouldSaturate*` | It still discriminates: a search scores 30 codes, and 325 without the reservation of the first plane. No second plane is loaded in it |
+| The other tests of planes | Justified, since they have a new baseline or count more memory. The bound of `largeIndexIsLoadedWith*` is 500 codes with one plane, where it was 200 with two |
+| `DisasterRecoverySimulationTest`, `ZoneLossSimulationTest`, `UnreachableNodeTest`, `PlannerLoadTest`, `KernelsTest` | Stricter |
+| `BackupSimulationTest`, `WalDamageTest`, `WriteSimulationTest`, `PlannerTest`, `QueryEmbedderTest`, `searchAgreesWithExactSearchUnderChurn`, `PendingChunksTest` | As strict. Only the setup changed, to reach the same state |
+| `EmbedderFaultsTest.refusedChunkDelays*` | As strict, but no longer with default settings |
+| `BackpressureTest` | It follows the majority rule. Its single low disk is a follower's, never the leader's |
+| `AdminApiTest` | As strict once the status has settled. It would now miss an election of the controller, and the one that it saw is unexplained |
+| `KeywordIndexSimulationTest` | Stricter for scores. `freshnessIsTruthful` no longer requires that a search lags, which `laggingTextStore*` forces |
+| `KeywordAvailabilitySimulationTest` | As strict, but `removalOfManyChunksIsIndexedWithoutFurtherChanges` was deleted without an entry above. It required that removed terms leave the disk without `compact` |
+| `ConcurrentSearchTest` | Its mechanism is deleted. `searchIgnoresTheEndedChunksOfOneThatStartedLater` tests one interleaving of the new cache, and `PostingsDatabaseTest` starts no threads |
+| The other deleted keyword tests, `ReadTest`, `RestartFaultTest` and the removed settings | Justified |
