@@ -196,7 +196,7 @@ The first plane is now [reserved with its index](large-workspace-serving.md), an
 | `CacheReservationTest.provisionalMemory*` | Deleted with provisional memory. `IndexCacheTest.planeEvicts*` tests the order that replaces it |
 | `SearchTest.largeIndexIsLoadedWith*` | An idle index must now keep its first plane, where it had to return both |
 | `SearchTest.frequentlySearchedIndex*`, `indexThatWouldSaturate*` | They compared with an index without planes. The first now tests the second plane, with 4 instead of 3 MiB, and the other has an absolute bound |
-| `SearchTest.largeWorkspacesDoNotEvict*`, `refusedWorkspace*` | 20 instead of 18 MiB, and 6 instead of 5, for the same contents. Each second plane takes one pass, where the load brought it |
+| `SearchTest.largeWorkspacesDoNotEvict*`, `refusedWorkspace*` | 24 instead of 18 MiB, and 6 instead of 5, for the same contents: a plane may no longer displace the document sections. Each second plane takes one pass, where the load brought it |
 | `SearchTest.codebookSurvives*` | No row of assignments |
 | The erasure helpers of `SearchTest`, `IndexConsistencyTest` and `IndexPersistenceTest` | An erasure deletes files in the background, so its future need not be complete at once |
 

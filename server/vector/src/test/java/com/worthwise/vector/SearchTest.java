@@ -285,7 +285,7 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersResidualPlanes() {
-        TestReplica replica = searchTwoLargeWorkspaces("20MiB", 1000, 150);
+        TestReplica replica = searchTwoLargeWorkspaces("24MiB", 1000, 150);
 
         assertThat(replica.getMeter("index.plane_loads")).isBetween(1.0, 4.0);
         for (String workspaceId : List.of("v", "w")) {
