@@ -55,11 +55,11 @@ public final class RuntimeSettings {
             256,
             "Threads for the RPCs of searches, each for about 4,000 a second. 0: an eighth of the node's cores, at least 1.");
 
-    /** It is off for the latency of searches. Turn it on if CPU matters more; see journal/search-threads.md. */
+    /** It is off for the latency of searches. Try 1ms where a wake-up is costly and CPU matters more; see journal/search-path.md. */
     public static final Setting<Duration> SEARCH_POLL_INTERVAL = Setting.ofDuration(
             "network.search_poll_interval",
             "0ms",
-            "Least interval between the polls of a busy thread for searches. 1ms saves about 2% of the CPU, and delays a search by 5 ms.");
+            "Least interval between the polls of a busy thread for searches. It delays each step of a search, and saves at most 2% of the CPU.");
 
     public static final Setting<Long> NODE_MEMORY = new Setting<>(
             "node.memory",
