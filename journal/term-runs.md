@@ -10,7 +10,7 @@ load average of 50 to 100, where repeated runs differed by up to twofold. The [f
 |---|---|---|
 | Titles are among each chunk's terms | Titles as postings of documents, not built | A search would join every matching title across layers, and match counts would be inexact. A changed title costs its document's chunks instead |
 | 32-bit hashes, 32 terms in a group | 40 bits and 16 terms (`4afa4e0e`) | 128 against 135 bytes for a chunk of the Linux documentation. In a large run it gains only 2 of 200 |
-| Large runs store frequency and length in each posting | Rounded impacts and an array of lengths, not built | Scores stay exact without a second pass, and a cold search reads no array of all chunks. It costs 198 bytes for a chunk, against 118 |
+| Large runs store frequency and length in each posting | Rounded impacts and an array of lengths, not built | Scores stay exact without a second pass, and a cold search reads no array of all chunks. It costs 198 bytes for a chunk, against about 118 in a compact run |
 
 ## Analysis
 
@@ -32,7 +32,7 @@ An exact search takes 25 ms. The goal was 2.5 ms, and the result is **4.2**.
 - A limit on the scan is what would make the cost independent of the size, and it broke recall: the best chunks have many terms of medium frequency. So the cost is still linear,
   with a sixth of the exact constant. Postings in the order of their impacts were not tried.
 - Raising the threshold early, in proportion to the chunks scanned, took the selection from 7% of the profile to under 1%.
-- A `VarHandle` on buffers made some JVMs twice as slow as others. Plain getters, a copy of each page to an array, and unpacking in batches all avoided that, and were otherwise equal.
+- A `VarHandle` on buffers made some JVMs twice as slow as others. Plain getters, a copy of each page to an array, and unpacking in batches did not show that in a few runs, and were otherwise equal.
 - The scan takes about 3 ns for a posting, against 1 for a bare loop of additions. Memory latency was the wrong guess: the copy did not help.
 - Sampling the filter first took a filter of 10% from 14 ms to 6.9, and one of 0.01% from 44 to 2.3; the later figures are from the idle machine. At 1% the lookups cost as much as an exact search.
 
