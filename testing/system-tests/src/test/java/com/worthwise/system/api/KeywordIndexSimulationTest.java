@@ -210,6 +210,27 @@ class KeywordIndexSimulationTest {
         assertSearchMatchesPages();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void postingsOfManyRemovedChunksAreCollectedWithoutFurtherChanges(boolean deletesPage) {
+        startCluster(1);
+        workspace
+                .putDocument(
+                        "long", Map.of("text", TestWorkspace.createPage("gemini", 1000), "readers", List.of("zq1reader")))
+                .requireSuccess();
+        api.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(readPostings()).contains("zq1reader");
+
+        if (deletesPage) {
+            workspace.deleteDocument("long").requireSuccess();
+        } else {
+            workspace.putDocument("long", "{'text': 'short', 'readers': ['ann']}").requireSuccess();
+        }
+        api.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(readPostings().contains("zq1reader")).isFalse();
+    }
+
     @Test
     void compactionErasesIdsAndReadersFromThePostings() {
         startCluster(1);
