@@ -251,6 +251,6 @@ A second reader (a model), who wrote none of the changes from "With the bucket a
 | `BackpressureTest` | It follows the majority rule. Its single low disk is a follower's, never the leader's |
 | `AdminApiTest` | As strict once the status has settled. It would now miss an election of the controller, and the one that it saw is unexplained |
 | `KeywordIndexSimulationTest` | Stricter for scores. `freshnessIsTruthful` no longer requires that a search lags, which `laggingTextStore*` forces |
-| `KeywordAvailabilitySimulationTest` | As strict, but `removalOfManyChunksIsIndexedWithoutFurtherChanges` was deleted without an entry above. It required that removed terms leave the disk without `compact` |
+| `KeywordAvailabilitySimulationTest` | As strict, but `removalOfManyChunksIsIndexedWithoutFurtherChanges` was deleted without an entry above. It required that removed terms leave the disk without `compact`. `KeywordIndexSimulationTest.postingsOfManyRemovedChunks*` now does |
 | `ConcurrentSearchTest` | Its mechanism is deleted. `searchIgnoresTheEndedChunksOfOneThatStartedLater` tests one interleaving of the new cache, and `PostingsDatabaseTest` starts no threads |
 | The other deleted keyword tests, `ReadTest`, `RestartFaultTest` and the removed settings | Justified |

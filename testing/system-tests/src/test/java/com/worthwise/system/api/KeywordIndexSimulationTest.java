@@ -216,7 +216,8 @@ class KeywordIndexSimulationTest {
         startCluster(1);
         workspace
                 .putDocument(
-                        "long", Map.of("text", TestWorkspace.createPage("gemini", 1000), "readers", List.of("zq1reader")))
+                        "long",
+                        Map.of("text", TestWorkspace.createPage("gemini", 1000), "readers", List.of("zq1reader")))
                 .requireSuccess();
         api.simulation.runFor(Duration.ofSeconds(20));
         assertThat(readPostings()).contains("zq1reader");
@@ -224,7 +225,9 @@ class KeywordIndexSimulationTest {
         if (deletesPage) {
             workspace.deleteDocument("long").requireSuccess();
         } else {
-            workspace.putDocument("long", "{'text': 'short', 'readers': ['ann']}").requireSuccess();
+            workspace
+                    .putDocument("long", "{'text': 'short', 'readers': ['ann']}")
+                    .requireSuccess();
         }
         api.simulation.runFor(Duration.ofSeconds(20));
 
