@@ -8,6 +8,7 @@ import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.testkit.workload.TextGenerator;
@@ -82,6 +83,23 @@ class IndexPersistenceTest {
         assertIndexHasExactlyTheStoredVectors(2);
         assertThat(List.of(createText(1, 0), createText(PAGE_COUNT, 0), createText(PAGE_COUNT + 2, 0)))
                 .allMatch(this::isFirstCandidate);
+    }
+
+    @Test
+    void restoredIndexHasTheReadersOfTheRows() {
+        cluster.log.patchReaders("w", "page3", "guest");
+        cluster.assertConverged();
+
+        restartAndLoad(2);
+
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isOne();
+        assertThat(cluster.getReplica(2).getMeter("index.assignments")).isZero();
+        assertThat(cluster.listHashes(2, "w"))
+                .hasSize((PAGE_COUNT - 1) * CHUNKS_PER_PAGE)
+                .doesNotContain(VectorCluster.hashText(createText(3, 0)));
+        SearchVectorsRequest.Builder search = createSearch("w", "any", 10);
+        search.getFilterBuilder().clearPrincipals().addPrincipals("guest");
+        assertThat(cluster.searchReplica(2, search).getCandidatesList()).hasSize(CHUNKS_PER_PAGE);
     }
 
     @Test
