@@ -112,6 +112,22 @@ final class WitnessedFenceTest {
         assertThat(requestsOfC).isNotEmpty().noneMatch(FenceRequest::hasFence);
     }
 
+    /** C cannot observe the exit of A, so a fence of B with A as its witness would stay in force. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1000})
+    void isolatedVoterDoesNotFenceThePeerThatItLostFirst(int delayMillis) {
+        cluster.network.blockLink(B, C);
+        cluster.network.blockLink(C, B);
+        cluster.runFor(delayMillis);
+        fenceC();
+
+        cluster.getNode(A).kill();
+        cluster.network.healPartitions();
+
+        cluster.writeCommands(CONTROLLER, 1);
+        assertThat(cluster.findLeader(CONTROLLER)).isIn(B, C);
+    }
+
     /** C keeps the first fence. With a second one at A, B could restart through C, commit with it, and then restart through A. */
     @Test
     void advertisesNoFenceWhoseWitnessesLackAnUnrevokedOne() {

@@ -53,6 +53,11 @@ public final class FenceOwner {
             this.exitWatch = new ExitWatch(context, address);
             this.heardMillis = heardMillis;
         }
+
+        /** Returns the time from which the peer counts as silent if its last call has failed. */
+        long getSilenceStartMillis() {
+            return heardMillis + (failure == RpcStatus.UNREACHABLE ? UNREACHABLE_DELAY_MILLIS : SILENCE_DELAY_MILLIS);
+        }
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FenceOwner.class);
@@ -221,7 +226,7 @@ public final class FenceOwner {
         // A restart through the witnesses of one fence must learn of every other fence that is still in force.
         boolean overlapping = revokedFences.stream()
                 .noneMatch(fence -> Collections.disjoint(fence.getWitnessAddressesList(), witnessAddresses));
-        if (needed && possible && overlapping && (nowMillis >= nextFenceMillis || stopPreparation != null)) {
+        if (needed && possible && overlapping && isFenceDue(membership)) {
             LOGGER.info("fencing the silent voters: {} witnesses={}", context.describeReplica(), witnessAddresses);
             advertisedFence = WitnessedFence.newBuilder()
                     .setFenceId(context.random().nextLong())
@@ -241,11 +246,26 @@ public final class FenceOwner {
         Peer peer = peersByAddress.get(address);
         return peer != null
                 && peer.failure != null
-                && (stopPreparation != null
-                        || context.getNowMillis() - peer.heardMillis
-                                >= (peer.failure == RpcStatus.UNREACHABLE
-                                        ? UNREACHABLE_DELAY_MILLIS
-                                        : SILENCE_DELAY_MILLIS));
+                && (stopPreparation != null || context.getNowMillis() >= peer.getSilenceStartMillis());
+    }
+
+    /**
+     * Except at a clean stop, a majority must have been heard since the latest silence began. The peers of a replica that is cut off become
+     * silent one by one, and with the last one as its witness it could neither revoke the fence nor observe that witness's exit.
+     */
+    private boolean isFenceDue(MembershipRecord membership) {
+        if (stopPreparation != null) {
+            return true;
+        }
+        long silenceStartMillis = peersByAddress.keySet().stream()
+                .filter(this::isSilent)
+                .mapToLong(address -> peersByAddress.get(address).getSilenceStartMillis())
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return context.getNowMillis() >= nextFenceMillis && Memberships.isMajority(
+                membership,
+                address -> address.equals(context.self().getAddress())
+                        || peersByAddress.get(address).heardMillis >= silenceStartMillis);
     }
 
     private void sendRequest(String address, Peer peer) {
