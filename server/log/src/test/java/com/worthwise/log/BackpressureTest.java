@@ -276,10 +276,13 @@ final class BackpressureTest {
         startCluster(LogSettings.MIN_FREE_DISK_BYTES, "1GiB");
         SimulatedDisk followerDisk =
                 cluster.simulation.getDisk(cluster.listFollowers(PARTITION_ID).getFirst());
-        followerDisk.setTotalBytes(followerDisk.getUsedBytes() + (900 << 20));
         SimulatedDisk disk = cluster.simulation.getDisk(cluster.waitForLeader(PARTITION_ID));
         long totalBytes = disk.getTotalBytes();
         disk.setTotalBytes(disk.getUsedBytes() + (900 << 20));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(write(createNewPage(0))).containsExactly(APPLIED);
+
+        followerDisk.setTotalBytes(followerDisk.getUsedBytes() + (900 << 20));
         cluster.simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(write(createNewPage(0), Operations.createWorkspaceDeletion(1)))

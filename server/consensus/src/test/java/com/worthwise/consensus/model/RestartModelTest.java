@@ -3,6 +3,7 @@ package com.worthwise.consensus.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,16 +53,18 @@ final class RestartModelTest {
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void losesACommittedEntryWithoutACondition(Weakening weakening) {
-        boolean violated = LongStream.range(weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT))
-                .anyMatch(seed -> !new RestartModel(
-                                seed,
-                                weakening.controller,
-                                weakening.voterCount,
-                                weakening.needsMembershipChanges(),
-                                weakening)
-                        .findViolation()
-                        .isEmpty());
+        OptionalLong violatingSeed = LongStream.range(weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT))
+                .filter(seed -> !createModel(seed, weakening, weakening).findViolation().isEmpty())
+                .findFirst();
 
-        assertThat(violated).isTrue();
+        assertThat(violatingSeed).isPresent();
+        assertThat(createModel(violatingSeed.getAsLong(), weakening, Weakening.NONE).findViolation())
+                .as("seed %d with every condition in force", violatingSeed.getAsLong())
+                .isEmpty();
+    }
+
+    /** Returns a model that omits {@code omitted}, in the group that {@code groupSource} names. */
+    private static RestartModel createModel(long seed, Weakening groupSource, Weakening omitted) {
+        return new RestartModel(seed, groupSource.controller, groupSource.voterCount, groupSource.needsMembershipChanges(), omitted);
     }
 }

@@ -47,16 +47,24 @@ final class UnreachableNodeTest {
 
     @Test
     void unreachableStoreNodeIsNotHealthy() {
+        dropCallsTo("text-1", _ -> true);
+
         assertUnreachableNodeIsDown("text-1");
     }
 
-    @Test
-    void unreachableLogNodeIsNotHealthy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreachableLogNodeIsNotHealthy(boolean restartsNode) {
+        dropCallsTo("log-2", _ -> true);
+        if (restartsNode) {
+            cluster.killNode("log-2");
+            cluster.startNode("log-2");
+        }
+
         assertUnreachableNodeIsDown("log-2");
     }
 
     private void assertUnreachableNodeIsDown(String name) {
-        dropCallsTo(name, _ -> true);
         cluster.waitFor(Duration.ofSeconds(30));
 
         assertThat(getStatus().isHealthy()).isFalse();
