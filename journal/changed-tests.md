@@ -254,3 +254,17 @@ A second reader (a model), who wrote none of the changes from "With the bucket a
 | `KeywordAvailabilitySimulationTest` | As strict, but `removalOfManyChunksIsIndexedWithoutFurtherChanges` was deleted without an entry above. It required that removed terms leave the disk without `compact`. `KeywordIndexSimulationTest.postingsOfManyRemovedChunks*` now does |
 | `ConcurrentSearchTest` | Its mechanism is deleted. `searchIgnoresTheEndedChunksOfOneThatStartedLater` tests one interleaving of the new cache, and `PostingsDatabaseTest` starts no threads |
 | The other deleted keyword tests, `ReadTest`, `RestartFaultTest` and the removed settings | Justified |
+
+## A further reading of the restart, disk and backup tests
+
+Another reader (a model), who wrote none of these changes, compared them with their earlier versions. It wrote and ran the remedies.
+
+| Test | Verdict | Remedy |
+|---|---|---|
+| `WalDamageTest` | As strict. If the 100 ms were too short, the tests would fail and not pass | None |
+| The two disk cases of `BackpressureTest` | Exact for the majority rule, but no case had only the leader's disk low | `nearlyFullDisk*` requires that such a put applies |
+| `UnreachableNodeTest.logReplicas*` | The same assertions for a narrower fault. The new case for the old fault omitted the restart | `unreachableLogNode*` runs with and without it |
+| The seeds of `Weakening` | As strict: they only start the search. But the quick run with every condition ends at seed 500, so a defect of the model could pass for a counterexample | The seed that is found must have no violation with every condition in force |
+| `formerClusterRefusesWritesOnce*` | Stricter, with writes throughout the take-over | None |
+| `lostPartitionIsFilled*` | Stricter. `restoresOneWorkspace*` still requires that a workspace's restore embeds nothing | None |
+| `refusesRequestsToAWorkspace*` | As strict. Only the way to interrupt the restore changed | None |

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on three real nodes under load.
 
-**How it showed.** C was cut off for 12 s, A was killed, and C was reconnected. In one of three runs, B and C had no quorum for the next 60 s, which is how long the tester waited.
+**How it showed.** C was cut off for 12 s, A was killed, and C was reconnected. In one of two runs, B and C had no quorum for the next 60 s, which is how long the tester waited.
 No write was lost.
 
 **Cause.** C had last heard B a moment before A, so B became silent first. C fenced it with A as the witness, although A was just as unreachable.

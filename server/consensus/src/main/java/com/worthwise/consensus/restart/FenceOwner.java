@@ -262,10 +262,11 @@ public final class FenceOwner {
                 .mapToLong(address -> peersByAddress.get(address).getSilenceStartMillis())
                 .max()
                 .orElse(Long.MIN_VALUE);
-        return context.getNowMillis() >= nextFenceMillis && Memberships.isMajority(
-                membership,
-                address -> address.equals(context.self().getAddress())
-                        || peersByAddress.get(address).heardMillis >= silenceStartMillis);
+        return context.getNowMillis() >= nextFenceMillis
+                && Memberships.isMajority(
+                        membership,
+                        address -> address.equals(context.self().getAddress())
+                                || peersByAddress.get(address).heardMillis >= silenceStartMillis);
     }
 
     private void sendRequest(String address, Peer peer) {

@@ -53,18 +53,22 @@ final class RestartModelTest {
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void losesACommittedEntryWithoutACondition(Weakening weakening) {
-        OptionalLong violatingSeed = LongStream.range(weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT))
-                .filter(seed -> !createModel(seed, weakening, weakening).findViolation().isEmpty())
+        OptionalLong violatingSeed = LongStream.range(
+                        weakening.firstSeed, weakening.firstSeed + Math.max(2000, SEED_COUNT))
+                .filter(seed ->
+                        !createModel(seed, weakening, weakening).findViolation().isEmpty())
                 .findFirst();
 
         assertThat(violatingSeed).isPresent();
-        assertThat(createModel(violatingSeed.getAsLong(), weakening, Weakening.NONE).findViolation())
+        assertThat(createModel(violatingSeed.getAsLong(), weakening, Weakening.NONE)
+                        .findViolation())
                 .as("seed %d with every condition in force", violatingSeed.getAsLong())
                 .isEmpty();
     }
 
     /** Returns a model that omits {@code omitted}, in the group that {@code groupSource} names. */
     private static RestartModel createModel(long seed, Weakening groupSource, Weakening omitted) {
-        return new RestartModel(seed, groupSource.controller, groupSource.voterCount, groupSource.needsMembershipChanges(), omitted);
+        return new RestartModel(
+                seed, groupSource.controller, groupSource.voterCount, groupSource.needsMembershipChanges(), omitted);
     }
 }
