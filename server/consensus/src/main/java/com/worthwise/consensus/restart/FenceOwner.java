@@ -257,16 +257,17 @@ public final class FenceOwner {
         if (stopPreparation != null) {
             return true;
         }
-        long silenceStartMillis = peersByAddress.keySet().stream()
-                .filter(this::isSilent)
-                .mapToLong(address -> peersByAddress.get(address).getSilenceStartMillis())
+        long silenceStartMillis = peersByAddress.entrySet().stream()
+                .filter(entry -> isSilent(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().getSilenceStartMillis())
                 .max()
                 .orElse(Long.MIN_VALUE);
         return context.getNowMillis() >= nextFenceMillis
-                && Memberships.isMajority(
-                        membership,
-                        address -> address.equals(context.self().getAddress())
-                                || peersByAddress.get(address).heardMillis >= silenceStartMillis);
+                && Memberships.isMajority(membership, address -> {
+                    Peer peer = peersByAddress.get(address);
+                    // The only voter that is no peer is this replica.
+                    return peer == null || peer.heardMillis >= silenceStartMillis;
+                });
     }
 
     private void sendRequest(String address, Peer peer) {
