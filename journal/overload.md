@@ -64,3 +64,15 @@ others. One run of each build; they differ only in two method IDs. At 12,000 edi
 
 In that run, 3.6% of the searches offered still ended as 503 or `partial`, and 0.03% of the writes as 504, instead of 429. We did
 not find out why there were 504s without an election.
+
+## Failure detection without CPU
+
+An independent tester (a model) ran four nodes and the load generator on four cores of a busy machine, at 8,000 edits/s with hybrid searches and no fault. Each version ran once.
+
+| Version | Edits/s served | Nodes marked down by missed heartbeats | New leaders, with those of the start |
+|---|---|---|---|
+| `bf7e083` | 327 | 24 times | 16 |
+| With the detection of gray failures | 630 | 25 times | 28, with a further run at 300 edits/s |
+
+The new rules declared no node faulty and no disk blocked. Two links were relayed, for under 2 s each. No replica was repaired and no answer was wrong,
+and the run at 300 edits/s that followed had no error. An overload that outlasts `repair.delay` was not tested.
