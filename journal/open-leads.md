@@ -48,3 +48,12 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Seen once or by reading, without a test
 
+- The first keyword search after a restart of all nodes was once `partial` without hits, at a load average of 120. Four further restarts were complete.
+- A page of 4 MiB of CJK text took 18 s to become searchable on an overloaded machine. Its analysis runs on the text replica's loop.
+- A phrase that is only `½` gets 400.
+- `lag_ms` was once 15 s during a blocked fsync.
+- Under overload, missed heartbeats mark nodes `down` and move leaders: 25 times in one run, and 24 with `bf7e083`.
+- `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
+- After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
+- A controller election happened seconds after a local cluster had become healthy.
+- By reading, the Kafka sink takes a pause of over 30 s in the middle of a replay for backward versions, and narrows those pages until their next change.
