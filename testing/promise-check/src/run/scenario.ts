@@ -21,10 +21,7 @@ const BACKLOG_WORKSPACE_ID = "backlog";
 const ALL_WORKSPACE_IDS = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
 /** Multiplies `intervalMs` for the probes. */
 const PROBE_INTERVAL_FACTOR = 5;
-export const DEFAULT_SETTINGS = [
-  `backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`,
-  "embedder.dimensions=64",
-];
+export const DEFAULT_SETTINGS = [`backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`, "embedder.dimensions=64"];
 
 export interface ScenarioOptions {
   seed: number;
