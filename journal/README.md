@@ -119,6 +119,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## CPU and threads
 
 - [The least that an edit and a search can cost](roofline.md)
+- [The cost of an edit against release 0.1.0](edit-cost.md)
 - [The cost and the latency of a search](search-path.md)
 - [Where a search waits, and what its threads cost](search-threads.md)
 - [Where the gateway's CPU goes](gateway-cpu.md)
