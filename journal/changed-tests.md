@@ -268,3 +268,8 @@ Another reader (a model), who wrote none of these changes, compared them with th
 | `formerClusterRefusesWritesOnce*` | Stricter, with writes throughout the take-over | None |
 | `lostPartitionIsFilled*` | Stricter. `restoresOneWorkspace*` still requires that a workspace's restore embeds nothing | None |
 | `refusesRequestsToAWorkspace*` | As strict. Only the way to interrupt the restore changed | None |
+
+## The setup of `LogCorruptionTest`
+
+It waited until every text was in each replica's files. The last 16 KiB of a blob file now stay in memory until a flush, so each case waited for one. It now waits for the
+replicas' applied versions, stops the cluster, and then makes the same check of the files. It awaits a second reader.

@@ -84,13 +84,18 @@ final class LogCorruptionTest {
                     .forEach(CompletableFuture::join);
         }
         // Every replica must have applied the puts, and so have them in its files after the stop.
+        long version =
+                client.getWorkspace(workspaceId).orElseThrow().freshness().committedVersion();
         assertThat(Polling.waitUntil(
                         TIMEOUT,
-                        () -> nodes.stream()
-                                .allMatch(node -> IntStream.range(0, DOCUMENT_COUNT)
-                                        .allMatch(index -> hasIntactText(node, index)))))
+                        () -> client.getAdmin().getClusterStatus(workspaceId).shards().stream()
+                                .filter(shard -> shard.store().equals("log"))
+                                .flatMap(shard -> shard.replicas().stream())
+                                .allMatch(replica -> replica.appliedVersion() >= version)))
                 .isTrue();
         cluster.stopCluster();
+        assertThat(nodes)
+                .allMatch(node -> IntStream.range(0, DOCUMENT_COUNT).allMatch(index -> hasIntactText(node, index)));
     }
 
     @AfterEach
