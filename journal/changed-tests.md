@@ -273,3 +273,7 @@ Another reader (a model), who wrote none of these changes, compared them with th
 
 It waited until every text was in each replica's files. The last 16 KiB of a blob file now stay in memory until a flush, so each case waited for one. It now waits for the
 replicas' applied versions, stops the cluster, and then makes the same check of the files. It awaits a second reader.
+
+## `RollingRestartTest`
+
+Its load and final checks moved into a method that the rolling upgrade shares. The check of the graceful stop now reads only the new part of the log.

@@ -36,6 +36,13 @@ export class AdminClient {
     return this.#startOperation("drains", "write", { node: nodeName });
   }
 
+  /** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
+  async finalizeUpgrade(): Promise<number> {
+    return (
+      await this.#sendRequest<{ cluster_version: number }>("POST", "upgrade/finalizations", "idempotent_write", {})
+    ).cluster_version;
+  }
+
   async getBackupStatus(): Promise<BackupStatus> {
     return this.#sendRequest("GET", "backup", "read");
   }

@@ -158,7 +158,15 @@ export interface SearchResponse {
 export type Store = "log" | "text" | "metadata" | "vector";
 
 export interface ClusterStatus {
-  nodes: { name: string; roles: (Store | "gateway")[]; state: string; quarantined_replicas: string[] }[];
+  cluster_version: number | null;
+  nodes: {
+    name: string;
+    roles: (Store | "gateway")[];
+    state: string;
+    version: string | null;
+    max_cluster_version: number | null;
+    quarantined_replicas: string[];
+  }[];
   failure_domains: { name: string; survives_loss: boolean; detail: string | null }[];
   shards: {
     store: Store;

@@ -35,6 +35,11 @@ class AsyncAdminClient:
     async def start_drain(self, node_name: str) -> str:
         return await self._start_operation("drains", Effect.WRITE, {"node": node_name})
 
+    async def finalize_upgrade(self) -> int:
+        """Raises the cluster version to the newest that the nodes support, and returns it once each uses it."""
+        response = await self._send_request("POST", "upgrade/finalizations", Effect.IDEMPOTENT_WRITE, {})
+        return cast(int, response["cluster_version"])
+
     async def get_backup_status(self) -> BackupStatus:
         return cast(BackupStatus, await self._send_request("GET", "backup", Effect.READ))
 

@@ -94,6 +94,7 @@ class AdminClient(_BlockingFacade[AsyncAdminClient]):
     start_split = _wrap_call(AsyncAdminClient.start_split)
     start_verification = _wrap_call(AsyncAdminClient.start_verification)
     start_compaction = _wrap_call(AsyncAdminClient.start_compaction)
+    finalize_upgrade = _wrap_call(AsyncAdminClient.finalize_upgrade)
     start_drain = _wrap_call(AsyncAdminClient.start_drain)
     get_backup_status = _wrap_call(AsyncAdminClient.get_backup_status)
     start_backup_flush = _wrap_call(AsyncAdminClient.start_backup_flush)

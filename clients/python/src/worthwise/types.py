@@ -172,6 +172,8 @@ class NodeStatus(TypedDict):
     name: str
     roles: list[Store | Literal["gateway"]]
     state: str
+    version: str | None
+    max_cluster_version: int | None
     quarantined_replicas: list[str]
 
 
@@ -196,6 +198,7 @@ class FailureDomainStatus(TypedDict):
 
 
 class ClusterStatus(TypedDict):
+    cluster_version: int | None
     nodes: list[NodeStatus]
     shards: list[ShardStatus]
     failure_domains: list[FailureDomainStatus]

@@ -20,6 +20,8 @@ public final class AdminClient {
 
     record StartedOperation(String operationId) {}
 
+    record FinalizedUpgrade(int clusterVersion) {}
+
     record ApiKeyList(List<ApiKey> keys) {}
 
     private final GatewayPool gateways;
@@ -53,6 +55,14 @@ public final class AdminClient {
 
     public String startDrain(String nodeName) {
         return startOperation("drains", Map.of("node", nodeName), false);
+    }
+
+    /** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
+    public int finalizeUpgrade() {
+        return gateways.sendRequest(
+                        ApiRequest.ofWrite("POST", "/v1/admin/upgrade/finalizations", Map.of(), null, true),
+                        FinalizedUpgrade.class)
+                .clusterVersion();
     }
 
     public BackupStatus getBackupStatus() {

@@ -40,6 +40,7 @@ final class ClusterBootstrap {
     private final LeaderContext context;
     private final NodeRegistry registry;
     private final PartitionTracker partitions;
+    private final Runnable foundingListener;
     private final int expectedNodeCount;
     private final long quietPeriodMillis;
     private final Set<Long> startedPartitionIds = new HashSet<>();
@@ -47,7 +48,9 @@ final class ClusterBootstrap {
     private boolean existingDataReported;
     private String waitReason = "";
 
-    ClusterBootstrap(LeaderContext context, NodeRegistry registry, PartitionTracker partitions) {
+    ClusterBootstrap(
+            LeaderContext context, NodeRegistry registry, PartitionTracker partitions, Runnable foundingListener) {
+        this.foundingListener = foundingListener;
         this.context = context;
         this.registry = registry;
         this.partitions = partitions;
@@ -147,7 +150,10 @@ final class ClusterBootstrap {
         context.handleOutcome(
                 context.proposeCommand(
                         command.setHighestKnownId(lastId).setFoundingTimelineId(context.createRandomId())),
-                _ -> advancePlacement(),
+                _ -> {
+                    foundingListener.run();
+                    advancePlacement();
+                },
                 _ -> planning = false);
     }
 

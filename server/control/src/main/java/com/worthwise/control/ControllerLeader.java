@@ -34,6 +34,7 @@ import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.VersionStatus;
 import com.worthwise.routing.NodeTimeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -62,6 +63,7 @@ final class ControllerLeader {
     private final StepRunner steps;
     private final ApiKeyRegistry apiKeys;
     private final TimelineMonitor timelines;
+    private final UpgradeCoordinator upgrades;
     private final OverlapResolver overlaps;
     private final FaultyNodeDetector faultyNodes;
     private final long spreadDelayMillis;
@@ -77,7 +79,10 @@ final class ControllerLeader {
         cluster = ClusterObserver.createObserver(context);
         registry = cluster.registry();
         partitions = cluster.partitions();
-        bootstrap = new ClusterBootstrap(context, registry, partitions);
+        upgrades = new UpgradeCoordinator(
+                registry.getNodes(),
+                node -> registry.getHealth(node.descriptor.getAddress()).isUp());
+        bootstrap = new ClusterBootstrap(context, registry, partitions, upgrades::requireNewestVersion);
         operations = new OperationManager(cluster);
         steps = new StepRunner(context, partitions, cluster.controllerGroup(), operations);
         apiKeys = new ApiKeyRegistry(context);
@@ -128,6 +133,7 @@ final class ControllerLeader {
                 .addAllControllerAddresses(controllers.listAddresses())
                 .putAllSilentNodeEpochs(silentNodeEpochs)
                 .setFault(registry.getFault(node.getAddress()))
+                .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
         heartbeat.getPartitionReplicasList().stream()
                 .filter(partitions::isReplaced)
@@ -169,7 +175,9 @@ final class ControllerLeader {
                 }
             }
             return new StatusReport(cluster, operations, timelines)
-                    .createStatus(selected, range, bootstrap.getWaitReason());
+                    .createStatus(selected, range, bootstrap.getWaitReason()).toBuilder()
+                            .setClusterVersion(upgrades.getVersions().getActiveVersion())
+                            .build();
         });
     }
 
@@ -178,6 +186,13 @@ final class ControllerLeader {
             throw new RpcException(RpcStatus.UNAVAILABLE, "the initial placement has not finished");
         }
         return operations.startRequestedOperation(request);
+    }
+
+    CompletableFuture<VersionStatus> finalizeUpgrade() {
+        if (!registry.isLivenessKnown()) {
+            throw new RpcException(RpcStatus.UNAVAILABLE, "some nodes have not reported to the new leader yet");
+        }
+        return context.readLinearizably(upgrades::finalizeUpgrade);
     }
 
     CompletableFuture<OperationStatus> getOperation(GetOperationRequest request) {
@@ -299,6 +314,7 @@ final class ControllerLeader {
                 .forEach(this::announceController);
         partitions.synchronizePartitions();
         bootstrap.advancePlacement();
+        upgrades.advanceVersions();
         faultyNodes.markFaultyNodes();
         silentNodeEpochs = registry.getSilentNodeEpochs();
         declaredLostAddresses = context.state.getNodes().stream()

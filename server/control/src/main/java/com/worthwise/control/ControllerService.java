@@ -113,6 +113,7 @@ public final class ControllerService implements RoleService {
         context.controllerLink().addParticipant(new MembershipFollower());
         registerLeaderHandler(ControlMethods.HEARTBEAT, ControllerLeader::handleHeartbeat);
         registerLeaderHandler(ControlMethods.GET_CLUSTER_STATUS, ControllerLeader::getClusterStatus);
+        registerLeaderHandler(ControlMethods.FINALIZE_UPGRADE, (current, _) -> current.finalizeUpgrade());
         registerLeaderHandler(ControlMethods.START_OPERATION, ControllerLeader::startOperation);
         registerLeaderHandler(ControlMethods.GET_OPERATION, ControllerLeader::getOperation);
         registerLeaderHandler(ControlMethods.RESOLVE_MODEL, ControllerLeader::resolveModel);

@@ -126,6 +126,7 @@ final class NodeRegistry {
         if (node.diskBlockedMillis >= NodeHealth.BLOCKED_DISK_MILLIS || !node.fault.isEmpty()) {
             node.slowUntilMillis = Math.max(node.slowUntilMillis, nowMillis + balanceDelayMillis);
         }
+        node.versions = heartbeat.getVersions();
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.vectorCapacity = heartbeat.getVectorCapacity();

@@ -79,6 +79,7 @@ final class StatusReport {
                     String address = node.descriptor.getAddress();
                     status.addNodesBuilder()
                             .setNode(node.descriptor.toBuilder().clearIncarnation())
+                            .setVersions(node.versions)
                             .setState(
                                     !registry.getHealth(address).isUp()
                                             ? timelines.isOnOtherTimeline(address)

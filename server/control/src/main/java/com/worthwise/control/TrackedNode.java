@@ -7,6 +7,7 @@ import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VectorCapacity;
+import com.worthwise.protocol.message.VersionStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ final class TrackedNode {
     long freeDiskBytes;
     long totalDiskBytes;
     List<String> quarantinedReplicaNames = List.of();
+    VersionStatus versions = VersionStatus.getDefaultInstance();
     NodeTraffic traffic = NodeTraffic.getDefaultInstance();
     ErasureStatus erasure = ErasureStatus.getDefaultInstance();
 

@@ -187,6 +187,7 @@ final class RouteTable {
         admin.addRoute("admin", "POST", "/v1/admin/splits", cluster::startSplit);
         admin.addRoute("admin", "POST", "/v1/admin/verifications", cluster::startVerification);
         admin.addRoute("admin", "POST", "/v1/admin/compactions", cluster::startCompaction);
+        admin.addRoute("admin", "POST", "/v1/admin/upgrade/finalizations", cluster::finalizeUpgrade);
         admin.addRoute("admin", "POST", "/v1/admin/drains", cluster::startDrain);
         admin.addRoute("admin", "GET", "/v1/admin/operations/{operation_id}", cluster::getOperation);
         BackupApi backup = cluster.createBackupApi();

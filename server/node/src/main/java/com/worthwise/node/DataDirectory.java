@@ -2,6 +2,7 @@ package com.worthwise.node;
 
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DurableFiles;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.storage.LocalDisk;
 import java.io.File;
@@ -20,14 +21,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Ties a data directory to one process, one cluster and one advertised address. The lines of its identity record are the
- * cluster ID, the address, and {@code name=version} with the newest version of each format that it may contain.
+ * cluster ID, the address, and {@code name=version} for the cluster version and for the newest version of each format that it
+ * may contain.
  */
 final class DataDirectory {
     private static final String LOCK_PATH = "lock";
     private static final String IDENTITY_PATH = "identity";
+    private static final String ACTIVE_VERSION_NAME = "active_cluster_version";
+    private static final String REQUIRED_VERSION_NAME = "required_cluster_version";
+    private static final Pattern VERSION_LINE = Pattern.compile("(\\w+)=([0-9]{1,9})");
     private static final Set<PosixFilePermission> OWNER_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
 
     private DataDirectory() {}
@@ -51,7 +58,8 @@ final class DataDirectory {
     }
 
     /**
-     * Stamps the directory with the current format versions, so that older releases refuse it from now on.
+     * Loads the cluster version, and from now on keeps the directory stamped with it and its formats, so that a release that
+     * lacks one refuses the directory.
      *
      * @throws IllegalArgumentException before any change, if it belongs to another node or has an unreadable format
      */
@@ -63,7 +71,7 @@ final class DataDirectory {
                     .orElse("")
                     .lines()
                     .toList();
-            identity.stream().skip(2).forEach(line -> checkFormatReadable(directory, line));
+            identity.stream().skip(2).forEach(line -> loadVersionLine(disk.getClusterVersion(), directory, line));
         } catch (DiskException e) {
             boolean corrupt = e.getKind() == DiskException.Kind.CORRUPT;
             throw new IllegalArgumentException(
@@ -78,13 +86,28 @@ final class DataDirectory {
             }
             disk.recoverFiles();
         }
-        List<String> currentIdentity = new ArrayList<>(List.of(clusterId, address));
-        for (StoredFormat format : StoredFormat.values()) {
-            currentIdentity.add(format.getName() + "=" + format.getCurrentVersion());
-        }
+        ClusterVersion version = disk.getClusterVersion();
+        List<String> currentIdentity = createIdentity(clusterId, address, version.getState());
         if (!identity.equals(currentIdentity)) {
-            disk.writeRecord(IDENTITY_PATH, String.join("\n", currentIdentity).getBytes(StandardCharsets.UTF_8));
+            writeIdentity(disk, currentIdentity);
         }
+        version.setWriter(state -> writeIdentity(disk, createIdentity(clusterId, address, state)));
+    }
+
+    private static List<String> createIdentity(String clusterId, String address, ClusterVersion.State state) {
+        List<String> lines = new ArrayList<>(List.of(
+                clusterId,
+                address,
+                REQUIRED_VERSION_NAME + "=" + state.required(),
+                ACTIVE_VERSION_NAME + "=" + state.active()));
+        for (StoredFormat format : StoredFormat.values()) {
+            lines.add(format.getName() + "=" + format.getVersionAt(state.required()));
+        }
+        return lines;
+    }
+
+    private static void writeIdentity(LocalDisk disk, List<String> lines) {
+        disk.writeRecord(IDENTITY_PATH, String.join("\n", lines).getBytes(StandardCharsets.UTF_8));
     }
 
     private static void restrictToOwner(Path directory) throws IOException {
@@ -101,12 +124,20 @@ final class DataDirectory {
         }
     }
 
-    private static void checkFormatReadable(Path directory, String line) {
-        for (StoredFormat format : StoredFormat.values()) {
-            String prefix = format.getName() + "=";
-            if (line.matches(prefix + "[0-9]{1,9}")) {
-                format.checkReadable(Integer.parseInt(line.substring(prefix.length())), "data directory " + directory);
+    private static void loadVersionLine(ClusterVersion clusterVersion, Path directory, String line) {
+        Matcher matcher = VERSION_LINE.matcher(line);
+        if (matcher.matches()) {
+            String name = matcher.group(1);
+            int version = Integer.parseInt(matcher.group(2));
+            if (name.equals(REQUIRED_VERSION_NAME) || name.equals(ACTIVE_VERSION_NAME)) {
+                clusterVersion.raiseVersions(name.equals(ACTIVE_VERSION_NAME) ? version : 0, version);
                 return;
+            }
+            for (StoredFormat format : StoredFormat.values()) {
+                if (name.equals(format.getName())) {
+                    format.checkReadable(version, "data directory " + directory);
+                    return;
+                }
             }
         }
         throw new IllegalArgumentException("data directory " + directory + " has the format " + line

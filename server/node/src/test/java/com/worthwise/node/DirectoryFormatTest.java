@@ -34,6 +34,7 @@ class DirectoryFormatTest {
     void refusesNewerAndUnknownFormats() throws IOException {
         checkRefusal(99, "", "version 99 of the format record_file");
         checkRefusal(2, "\nlog_rows=99", "version 99 of the format log_rows");
+        checkRefusal(2, "\nrequired_cluster_version=99", "cluster version 99 is required");
         checkRefusal(2, "\nimage_rows=1", "image_rows=1");
     }
 

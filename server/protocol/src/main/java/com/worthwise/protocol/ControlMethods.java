@@ -27,6 +27,7 @@ import com.worthwise.protocol.message.RegisterNodeResponse;
 import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.VersionStatus;
 import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures of the controller. Its leader answers, unless stated otherwise. */
@@ -46,6 +47,10 @@ public final class ControlMethods {
     /** The operation is durable on return. */
     public static final RpcMethod<StartOperationRequest, OperationStatus> START_OPERATION =
             new RpcMethod<>(303, "start_operation", StartOperationRequest.parser(), OperationStatus.parser());
+
+    /** Idempotent. UNAVAILABLE until every node uses the newest version, and REJECTED if a node is down or outdated. */
+    public static final RpcMethod<Empty, VersionStatus> FINALIZE_UPGRADE =
+            new RpcMethod<>(352, "finalize_upgrade", Empty.parser(), VersionStatus.parser());
 
     /** Returns a running or recently finished operation. */
     public static final RpcMethod<GetOperationRequest, OperationStatus> GET_OPERATION =

@@ -27,6 +27,7 @@ public record NodeContext(
         peerDiscovery.registerHandlers();
         NodeHealth health = new NodeHealth(environment, router.getReachability());
         link.addParticipant(health);
+        link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
         return new NodeContext(
                 environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health);
     }

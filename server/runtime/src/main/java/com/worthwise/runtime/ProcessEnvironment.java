@@ -94,6 +94,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
                 networkThreads,
                 nodeSecret,
                 usesTls ? reloadableSettings.registerLoader(TlsContexts::createNodeClientContext) : null);
+        transport.setClusterVersion(disk.getClusterVersion());
         transport.registerMeters(meterRegistry);
         relayingTransport = new RelayingTransport(address, transport);
         this.disk = disk;

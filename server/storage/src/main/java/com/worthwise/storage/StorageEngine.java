@@ -9,6 +9,7 @@ import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.runtime.disk.PendingOperations;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.storage.blob.BlobContext;
 import com.worthwise.storage.blob.BlobDatabase;
@@ -35,6 +36,7 @@ public class StorageEngine implements Disk {
     private final RowMemory rowMemory;
     private final long writeBackBytes;
     private final BlobContext blobContext;
+    private final ClusterVersion clusterVersion = new ClusterVersion();
 
     /**
      * @param writeBackBytes the size at which the write-back buffer of a database is drained
@@ -207,6 +209,11 @@ public class StorageEngine implements Disk {
             renamePath(path, discardedPath);
             volume.deleteTree(discardedPath);
         }
+    }
+
+    @Override
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     @Override

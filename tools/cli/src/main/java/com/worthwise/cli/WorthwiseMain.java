@@ -5,6 +5,7 @@ import com.worthwise.cli.admin.KeyCommand;
 import com.worthwise.cli.admin.OperationCommand;
 import com.worthwise.cli.admin.RestoreCommand;
 import com.worthwise.cli.admin.StatusCommand;
+import com.worthwise.cli.admin.UpgradeCommand;
 import com.worthwise.cli.cluster.CertificatesCommand;
 import com.worthwise.cli.cluster.ClusterCommand;
 import com.worthwise.cli.cluster.ConfigCommand;
@@ -67,6 +68,7 @@ public final class WorthwiseMain {
             OperationCommand.Verify.class,
             OperationCommand.Drain.class,
             OperationCommand.Compact.class,
+            UpgradeCommand.class,
             KeyCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class,

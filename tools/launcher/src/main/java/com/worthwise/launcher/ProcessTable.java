@@ -40,8 +40,8 @@ final class ProcessTable {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         // The marker comes first, because the JDK reads only the start of a long command line.
         words.add(formatMarker(name));
-        words.addAll(command.javaOptions());
         words.addAll(List.of("-cp", ProcessCommands.resolveClassPath()));
+        words.addAll(command.javaOptions());
         if (!detached) {
             words.add(OwnedProcessMain.class.getName());
         }

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes, the shards (log partitions included) and the running operations. */
 public record ClusterStatus(
-        List<Node> nodes, List<Shard> shards, List<Operation> operations, List<FailureDomain> failureDomains) {
+        List<Node> nodes,
+        List<Shard> shards,
+        List<Operation> operations,
+        List<FailureDomain> failureDomains,
+        @Nullable Integer clusterVersion) {
     public ClusterStatus {
         operations = operations == null ? List.of() : operations;
         failureDomains = failureDomains == null ? List.of() : failureDomains;
@@ -22,6 +26,8 @@ public record ClusterStatus(
             List<String> roles,
             String state,
             @Nullable String address,
+            @Nullable String version,
+            @Nullable Integer maxClusterVersion,
             List<String> quarantinedReplicas,
             @Nullable String modelMismatch) {
         public Node {

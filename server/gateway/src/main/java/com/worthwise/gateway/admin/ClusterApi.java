@@ -1,6 +1,7 @@
 package com.worthwise.gateway.admin;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
@@ -99,6 +100,14 @@ public final class ClusterApi {
                 JsonInput.requireField(parseStringFields(request, "node").get("node"), "node");
         return startOperation(StartOperationRequest.newBuilder()
                 .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName(nodeName)));
+    }
+
+    public CompletableFuture<HttpResponse> finalizeUpgrade(ApiRequest request) {
+        request.requireEmptyBody();
+        return controller
+                .changeState(ControlMethods.FINALIZE_UPGRADE, Empty.getDefaultInstance())
+                .thenApply(versions -> JsonOutput.createResponse(
+                        200, json -> json.writeNumberField("cluster_version", versions.getActiveVersion())));
     }
 
     private CompletableFuture<HttpResponse> startOperation(StartOperationRequest.Builder request) {

@@ -20,6 +20,8 @@ final class StatusJson {
 
     static void writeCluster(JsonGenerator json, ClusterStatus status) throws IOException {
         writeOptionalName(json, "controller_leader", status.getControllerLeaderName());
+        JsonOutput.writeOptionalField(
+                json, "cluster_version", status.getClusterVersion() != 0, status.getClusterVersion());
         json.writeArrayFieldStart("controller_voters");
         for (String name : status.getControllerVoterNamesList()) {
             json.writeString(name);
@@ -76,6 +78,9 @@ final class StatusJson {
                 "roles",
                 node.getRolesList().stream().map(ShardTables::formatRole).toList());
         json.writeStringField("state", status.getState());
+        writeOptionalName(json, "version", status.getVersions().getRelease());
+        int newestVersion = status.getVersions().getNewestVersion();
+        JsonOutput.writeOptionalField(json, "max_cluster_version", newestVersion != 0, newestVersion);
         json.writeStringField("address", node.getAddress());
         json.writeStringField("failure_domain", node.getFailureDomain());
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());

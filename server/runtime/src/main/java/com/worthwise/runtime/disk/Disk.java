@@ -1,5 +1,6 @@
 package com.worthwise.runtime.disk;
 
+import com.worthwise.runtime.format.ClusterVersion;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,6 +57,9 @@ public interface Disk {
 
     /** Deletes a file, a closed database or a directory tree, if it exists. */
     void deletePath(String path);
+
+    /** Returns the version that limits the formats in this directory, and the messages of its node. */
+    ClusterVersion getClusterVersion();
 
     long getFreeBytes();
 

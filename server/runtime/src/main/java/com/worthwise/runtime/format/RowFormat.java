@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The row format of one kind of database.
  *
- * @param migrationsBySourceVersion one migration for each readable version below the current one
+ * @param migrationsBySourceVersion one migration for each readable version below the newest one
  */
 public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migrationsBySourceVersion) {
     /** Holds the version of the rows, and the position of an unfinished migration from that version. */
@@ -28,7 +28,7 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
     private static final byte[] POSITION_KEY = "migration_position".getBytes(StandardCharsets.UTF_8);
 
     public RowFormat {
-        for (int version = format.getOldestReadableVersion(); version < format.getCurrentVersion(); version++) {
+        for (int version = format.getOldestReadableVersion(); version < format.getNewestVersion(); version++) {
             if (!migrationsBySourceVersion.containsKey(version)) {
                 throw new IllegalArgumentException(
                         "the format " + format.getName() + " has no migration from version " + version);
@@ -36,7 +36,7 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
         }
     }
 
-    /** Opens or creates the database at {@code path}, and blocks while it migrates the rows to the current version. */
+    /** Opens or creates the database at {@code path}, and blocks while it migrates the rows to the active cluster version. */
     public Database openDatabase(Disk disk, String path, List<Table> tables) {
         return upgradeDatabase(disk, path, disk.openDatabase(path, addFormatTable(tables)));
     }
@@ -61,11 +61,13 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
     }
 
     private void upgradeRows(RowMigration.Target target) {
+        int targetVersion =
+                format.getVersionAt(target.disk().getClusterVersion().getState().active());
         byte[] stamp = target.database().getValue(FORMAT_TABLE, VERSION_KEY);
         if (stamp == null) {
             // The atomic flush makes the stamp durable together with the first rows.
             WriteBatch batch = new WriteBatch();
-            putVersion(batch, format.getCurrentVersion());
+            putVersion(batch, targetVersion);
             target.database().write(batch);
             return;
         }
@@ -77,7 +79,7 @@ public record RowFormat(StoredFormat format, Map<Integer, RowMigration> migratio
         }
         int storedVersion = ByteBuffer.wrap(stamp).getInt();
         format.checkReadable(storedVersion, "database " + target.path());
-        for (int version = storedVersion; version < format.getCurrentVersion(); version++) {
+        for (int version = storedVersion; version < targetVersion; version++) {
             runMigration(target, version);
         }
     }

@@ -297,7 +297,8 @@ final class ClientConnection {
                 }
                 return;
             }
-            context.writeAndFlush(handshake.answerChallenge(frame).encodeFrame());
+            context.writeAndFlush(
+                    handshake.answerChallenge(context.channel(), frame).encodeFrame());
             authenticated = true;
             channelIntact = true;
             announcedTimelineId = TimelineFilter.NO_TIMELINE_ID;

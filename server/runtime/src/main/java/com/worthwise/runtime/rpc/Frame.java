@@ -39,9 +39,9 @@ public record Frame(Type type, int code, long callId, byte[] payload) {
     public enum Type {
         /** From the client: a nonce, then its advertised address. */
         HELLO,
-        /** From the server: a nonce, then its proof of the secret. */
+        /** From the server: a nonce, its cluster versions, then its proof of the secret. */
         CHALLENGE,
-        /** From the client: its proof of the secret. */
+        /** From the client: its cluster versions, then its proof of the secret. */
         PROOF,
         REQUEST,
         ONE_WAY,

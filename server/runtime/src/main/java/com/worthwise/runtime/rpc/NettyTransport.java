@@ -2,6 +2,7 @@ package com.worthwise.runtime.rpc;
 
 import com.google.protobuf.MessageLite;
 import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.NetworkThreads;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -58,6 +59,7 @@ public final class NettyTransport implements Transport {
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final ChannelGroup inboundChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private volatile TrafficMeters meters = new TrafficMeters(new CompositeMeterRegistry());
+    private volatile PeerVersions peerVersions = new PeerVersions(ClusterVersion.forClient());
     private volatile boolean draining;
 
     private record ConnectionKey(String address, int methodBlock) {}
@@ -129,6 +131,11 @@ public final class NettyTransport implements Transport {
                         .add(task);
     }
 
+    /** A node calls this before its first connection. */
+    public void setClusterVersion(ClusterVersion version) {
+        peerVersions = new PeerVersions(version);
+    }
+
     public void registerMeters(MeterRegistry registry) {
         meters = new TrafficMeters(registry);
     }
@@ -190,7 +197,7 @@ public final class NettyTransport implements Transport {
     }
 
     Handshake createHandshake() {
-        return new Handshake(secret);
+        return new Handshake(secret, peerVersions);
     }
 
     Future<Channel> connect(EventLoop loop, String address, ChannelHandler responseHandler) {

@@ -78,7 +78,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
                 state = State.EXPECTING_PROOF;
             }
             case EXPECTING_PROOF -> {
-                handshake.verifyProof(frame);
+                handshake.verifyProof(context.channel(), frame);
                 decoder.allowFullMessages();
                 state = State.AUTHENTICATED;
             }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.worthwise.runtime.ClusterSecret;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
@@ -85,6 +86,27 @@ class NodeServerTest {
     void stopServer() {
         server.close();
         threads.close();
+    }
+
+    @Test
+    void connectsReleasesUntilOneLacksTheRequiredClusterVersion() {
+        ClusterVersion serverVersion = new ClusterVersion(new ClusterVersion.State(4, 4, 5));
+        transport.setClusterVersion(serverVersion);
+        NettyTransport oldClient = createTransport("one");
+        oldClient.setClusterVersion(new ClusterVersion(new ClusterVersion.State(4, 4, 4)));
+        assertThat(oldClient.call(address, ECHO, MESSAGE, TIMEOUT).join()).isEqualTo(MESSAGE);
+        CompletableFuture<?> openCall = oldClient.call(address, IGNORE, MESSAGE, TIMEOUT);
+
+        serverVersion.raiseVersions(5, 5);
+
+        assertThat(getFailure(openCall).getStatus()).isNotEqualTo(RpcStatus.TIMEOUT);
+        assertThat(getFailure(oldClient.call(address, PRIORITY_ECHO, MESSAGE, TIMEOUT)))
+                .hasMessageContaining("requires cluster version 5, but this release supports only up to 4");
+        NettyTransport newClient = createTransport("one");
+        ClusterVersion emptyDirectoryVersion = new ClusterVersion(new ClusterVersion.State(4, 4, 5));
+        newClient.setClusterVersion(emptyDirectoryVersion);
+        assertThat(newClient.call(address, ECHO, MESSAGE, TIMEOUT).join()).isEqualTo(MESSAGE);
+        assertThat(emptyDirectoryVersion.getState()).isEqualTo(new ClusterVersion.State(4, 5, 5));
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.worthwise.storage.rocks;
 
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.file.LocalVolume;
 import java.io.IOException;
@@ -133,6 +134,7 @@ final class RocksResources {
     private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes) {
         // An unaligned block costs one more page in each read from the disk.
         BlockBasedTableConfig format = new BlockBasedTableConfig()
+                .setFormatVersion(StoredFormat.ROCKSDB_TABLE_VERSION)
                 .setBlockAlign(true)
                 .setBlockCache(cache)
                 .setCacheIndexAndFilterBlocks(true)

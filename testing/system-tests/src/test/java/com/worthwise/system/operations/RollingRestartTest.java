@@ -1,8 +1,11 @@
 package com.worthwise.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.client.AdminClient;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.SearchRequest;
@@ -12,9 +15,13 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -23,8 +30,9 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the rolling restart of docs/operations.md. {@code -Dnodes=log=3,text=2,...} selects another layout. */
+/** Follows the rolling restart and upgrade of docs/operations.md. {@code -Dnodes=log=3,text=2,...} selects another layout. */
 @Timeout(1200)
 final class RollingRestartTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -35,25 +43,100 @@ final class RollingRestartTest {
     private final AtomicIntegerArray iterationCounts = new AtomicIntegerArray(WORKER_COUNT);
     private volatile boolean stopping;
 
+    private interface Steps {
+        void runSteps(LocalCluster cluster, WorthwiseClient client) throws Exception;
+    }
+
     @Test
     void failsNoRequest() throws Exception {
+        runUnderLoad(List.of(), (cluster, _) -> restartNodes(cluster, listNodeNames(cluster)));
+    }
+
+    @Test
+    void upgradesGoesBackAndFinalizesWithoutAFailedRequest(@TempDir Path directory) throws Exception {
+        NextRelease.compileClasses(directory);
+        Path optionsFile = Files.writeString(directory.resolve("java.options"), "");
+        String nextReleaseOptions =
+                "-cp \"" + directory + File.pathSeparator + System.getProperty("java.class.path") + "\"";
+        int oldVersion = NextRelease.CLUSTER_VERSION - 1;
+        runUnderLoad(List.of("@" + optionsFile), (cluster, client) -> {
+            AdminClient admin = client.getAdmin();
+            List<String> names = listNodeNames(cluster);
+            Files.writeString(optionsFile, nextReleaseOptions);
+            restartNodes(cluster, names.subList(1, names.size()));
+            assertThatThrownBy(admin::finalizeUpgrade)
+                    .hasMessageContaining("cluster version " + NextRelease.CLUSTER_VERSION + ": " + names.getFirst());
+            restartNodes(cluster, names.subList(0, 1));
+            assertVersions(admin, oldVersion, NextRelease.CLUSTER_VERSION);
+
+            Files.writeString(optionsFile, "");
+            restartNodes(cluster, names);
+            assertVersions(admin, oldVersion, oldVersion);
+
+            Files.writeString(optionsFile, nextReleaseOptions);
+            restartNodes(cluster, names);
+            assertThat(admin.finalizeUpgrade()).isEqualTo(NextRelease.CLUSTER_VERSION);
+            assertVersions(admin, NextRelease.CLUSTER_VERSION, NextRelease.CLUSTER_VERSION);
+
+            String metadataNode = admin.getClusterStatus(null).shards().stream()
+                    .filter(shard -> shard.store().equals("metadata"))
+                    .findFirst()
+                    .orElseThrow()
+                    .replicas()
+                    .getFirst()
+                    .node();
+            assertThat(cluster.getLogFile(metadataNode)).content().doesNotContain("format=metadata_rows");
+            cluster.stopNode(metadataNode);
+            Files.writeString(optionsFile, "");
+            assertThatThrownBy(() -> cluster.startNode(metadataNode)).hasMessageContaining("run the release");
+            Files.writeString(optionsFile, nextReleaseOptions);
+            cluster.startNode(metadataNode);
+            assertThat(cluster.waitUntilReady(metadataNode, TIMEOUT)).isTrue();
+            assertThat(cluster.getLogFile(metadataNode)).content().contains("format=metadata_rows");
+        });
+    }
+
+    /** A new leader of the controller learns the versions from the next heartbeats. */
+    private static void assertVersions(AdminClient admin, int clusterVersion, int maxClusterVersion) {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> {
+                    ClusterStatus status = admin.getClusterStatus(null);
+                    return Objects.equals(status.clusterVersion(), clusterVersion)
+                            && status.nodes().stream()
+                                    .allMatch(node -> Objects.equals(node.maxClusterVersion(), maxClusterVersion));
+                }))
+                .as("cluster version %d on releases that support %d", clusterVersion, maxClusterVersion)
+                .isTrue();
+    }
+
+    private static List<String> listNodeNames(LocalCluster cluster) {
+        return cluster.readClusterFile().nodes().stream()
+                .map(ClusterFile.Node::name)
+                .toList();
+    }
+
+    private void restartNodes(LocalCluster cluster, List<String> names) throws IOException {
+        for (String name : names) {
+            int previousLength = Files.readString(cluster.getLogFile(name)).length();
+            cluster.stopNode(name);
+            assertThat(Files.readString(cluster.getLogFile(name)).substring(previousLength))
+                    .as("the graceful stop of %s finished", name)
+                    .contains("NodeProcess - stopped");
+            waitForTraffic();
+            cluster.startNode(name);
+            assertThat(cluster.waitUntilReady(name, TIMEOUT)).isTrue();
+        }
+    }
+
+    private void runUnderLoad(List<String> javaOptions, Steps steps) throws Exception {
         try (TemporaryCluster temporary =
-                        TemporaryCluster.startCluster(ClusterSpec.parseNodes(System.getProperty("nodes", "all=3")));
+                        TemporaryCluster.startCluster(ClusterSpec.parseNodes(System.getProperty("nodes", "all=3"))
+                                .withJavaOptions(javaOptions));
                 WorthwiseClient client = temporary.getCluster().createClient()) {
-            LocalCluster cluster = temporary.getCluster();
             try (ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT)) {
                 IntStream.range(0, WORKER_COUNT).forEach(index -> workers.execute(() -> runWorker(client, index)));
                 try {
                     waitForTraffic();
-                    for (ClusterFile.Node node : cluster.readClusterFile().nodes()) {
-                        cluster.stopNode(node.name());
-                        assertThat(Files.readString(cluster.getLogFile(node.name())))
-                                .as("the graceful stop of %s finished", node.name())
-                                .contains("NodeProcess - stopped");
-                        waitForTraffic();
-                        cluster.startNode(node.name());
-                        assertThat(cluster.waitUntilReady(node.name(), TIMEOUT)).isTrue();
-                    }
+                    steps.runSteps(temporary.getCluster(), client);
                     waitForTraffic();
                 } finally {
                     stopping = true;

@@ -33,10 +33,14 @@ public final class StatusCommand extends ClientCommand {
     }
 
     private static String formatStatus(ClusterStatus status) {
-        List<List<String>> nodes = new ArrayList<>(List.of(List.of("NODE", "ROLES", "STATE", "ADDRESS")));
+        List<List<String>> nodes = new ArrayList<>(List.of(List.of("NODE", "ROLES", "STATE", "ADDRESS", "VERSION")));
         for (ClusterStatus.Node node : status.nodes()) {
             nodes.add(List.of(
-                    node.name(), String.join(",", node.roles()), node.state(), Objects.toString(node.address(), "")));
+                    node.name(),
+                    String.join(",", node.roles()),
+                    node.state(),
+                    Objects.toString(node.address(), ""),
+                    Objects.toString(node.version(), "-")));
         }
         List<List<String>> shards = new ArrayList<>(List.of(
                 List.of("STORE", "SHARD", "EPOCH", "LEADER", "VERSION", "CHUNKS", "PENDING", "LAG_MS", "REPLICAS")));
@@ -61,10 +65,22 @@ public final class StatusCommand extends ClientCommand {
                         .filter(table -> table.size() > 1)
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
+                + formatClusterVersion(status)
                 + formatModelMismatches(status)
                 + (status.isHealthy()
                         ? "Healthy: every node is up and every replica serves."
                         : "Degraded: a node is not up or a replica does not serve.");
+    }
+
+    private static String formatClusterVersion(ClusterStatus status) {
+        Integer version = status.clusterVersion();
+        if (version == null) {
+            return "";
+        }
+        boolean finalizable = status.nodes().stream()
+                .allMatch(node -> Objects.requireNonNullElse(node.maxClusterVersion(), 0) > version);
+        return "Cluster version " + version
+                + (finalizable ? ", which `worthwise upgrade finalize` can raise.\n" : ".\n");
     }
 
     private static String formatModelMismatches(ClusterStatus status) {
