@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
 public final class AccessFilter {
@@ -32,6 +33,7 @@ public final class AccessFilter {
 
     private final DocumentMatcher matcher;
     private final LongSet principalHashes;
+    private final @Nullable LongSet documentHashes;
     private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
     private int memoBytes;
 
@@ -44,6 +46,14 @@ public final class AccessFilter {
                 filter.getPrincipalsList().stream()
                         .mapToLong(principal -> HASHER.hashBytesToLong(principal.getBytes(StandardCharsets.UTF_8))),
                 4 * filter.getPrincipalsCount());
+        documentHashes = filter.hasDocuments()
+                ? new LongOpenHashSet(filter.getDocuments().getHashesList())
+                : null;
+    }
+
+    /** Returns false if the search is limited to documents with other hashes. */
+    public boolean matchesDocumentHash(long documentHash) {
+        return documentHashes == null || documentHashes.contains(documentHash);
     }
 
     public boolean matchesAccess(ByteString encodedAccess) {

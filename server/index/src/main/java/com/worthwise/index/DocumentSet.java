@@ -68,6 +68,31 @@ public final class DocumentSet {
         }
     }
 
+    /** Replaces this set with those of {@code other} that it lacks. {@code other} must have at least the same ID limit. */
+    void complementWithin(DocumentSet other) {
+        for (int index = 0; index < words.length; index++) {
+            words[index] = ~words[index] & other.words[index];
+        }
+    }
+
+    /** {@code other} must have at least the same ID limit, and no ID beyond that of this set. */
+    void addDocuments(DocumentSet other) {
+        for (int index = 0; index < words.length; index++) {
+            words[index] |= other.words[index];
+        }
+    }
+
+    /** Returns those of {@code documentIds} that this set has. They must be below its ID limit. */
+    public DocumentSet copyWithOnly(int[] documentIds) {
+        DocumentSet selected = new DocumentSet(new long[words.length]);
+        for (int documentId : documentIds) {
+            if (containsDocument(documentId)) {
+                selected.addDocument(documentId);
+            }
+        }
+        return selected;
+    }
+
     /** Returns a copy of this set without {@code documentIds}, which must be below its ID limit. */
     public DocumentSet copyWithout(int[] documentIds) {
         long[] remainingWords = words.clone();

@@ -79,25 +79,50 @@ public final class TermPostings {
         sweepNextBlock();
     }
 
-    /** Returns the documents that have, for each of {@code clauses}, a term in one of its ranges. It is valid until the next change. */
-    public DocumentSet findDocuments(List<List<TermRange>> clauses) {
-        DocumentSet result = new DocumentSet(liveWords);
-        for (List<TermRange> clause : clauses) {
-            DocumentSet matches = new DocumentSet(idLimit);
-            for (TermRange range : clause) {
-                if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {
-                    blocks.subMap(blocks.floorKey(range.start()), range.end())
-                            .values()
-                            .forEach(block -> block.collectDocuments(range.start(), range.end(), matches));
+    /** Returns the live documents for which {@code query} holds. The result is valid until the next change. */
+    public DocumentSet findDocuments(TermQuery query) {
+        return selectDocuments(query, new DocumentSet(liveWords));
+    }
+
+    /** Returns a subset of {@code candidates}, so that no negation adds an ID that was removed or is free. It can be the same object. */
+    private DocumentSet selectDocuments(TermQuery query, DocumentSet candidates) {
+        if (query instanceof TermQuery.And(List<TermQuery> operands)) {
+            DocumentSet remaining = candidates;
+            for (TermQuery operand : operands) {
+                remaining = selectDocuments(operand, remaining);
+                if (remaining.countDocuments() == 0) {
+                    break;
                 }
             }
-            matches.retainDocuments(result);
-            result = matches;
-            if (result.countDocuments() == 0) {
-                break;
-            }
+            return remaining;
         }
-        return result;
+        DocumentSet matches = new DocumentSet(idLimit);
+        if (query instanceof TermQuery.Not(TermQuery operand)) {
+            collectDocuments(operand, candidates, matches);
+            matches.complementWithin(candidates);
+        } else {
+            collectDocuments(query, candidates, matches);
+            matches.retainDocuments(candidates);
+        }
+        return matches;
+    }
+
+    /** Adds those of {@code candidates} for which {@code query} holds to {@code matches}, and possibly IDs outside {@code candidates}. */
+    private void collectDocuments(TermQuery query, DocumentSet candidates, DocumentSet matches) {
+        switch (query) {
+            case TermQuery.AnyTerm(List<TermRange> ranges) -> {
+                for (TermRange range : ranges) {
+                    if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+                        blocks.subMap(blocks.floorKey(range.start()), range.end())
+                                .values()
+                                .forEach(block -> block.collectDocuments(range.start(), range.end(), matches));
+                    }
+                }
+            }
+            case TermQuery.Or(List<TermQuery> operands) ->
+                operands.forEach(operand -> collectDocuments(operand, candidates, matches));
+            case TermQuery.And _, TermQuery.Not _ -> matches.addDocuments(selectDocuments(query, candidates));
+        }
     }
 
     private void sweepNextBlock() {

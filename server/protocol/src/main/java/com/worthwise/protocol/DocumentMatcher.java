@@ -3,9 +3,11 @@ package com.worthwise.protocol;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,32 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentMatcher {
     private final Set<String> principals;
     private final Map<String, List<Condition>> conditionsByName;
+    private final List<Group> groups;
+
+    /** For each attribute that {@link #groups} test, its index in the array that {@link Group#matchesValues} takes. */
+    private final Map<String, Integer> valueIndexesByName;
 
     public DocumentMatcher(DocumentFilter filter) {
         principals = new HashSet<>(filter.getPrincipalsList());
         conditionsByName = filter.getConditionsList().stream()
                 .collect(Collectors.groupingBy(
                         AttributeCondition::getName, Collectors.mapping(Condition::new, Collectors.toList())));
+        valueIndexesByName = filter.getGroupsCount() == 0 ? Map.of() : new HashMap<>();
+        groups = filter.getGroupsCount() == 0 ? List.of() : compileGroups(filter.getGroupsList());
+    }
+
+    /** Returns the number of conditions and groups in {@code filter}, at any depth. */
+    public static int countClauses(DocumentFilter filter) {
+        return filter.getConditionsCount() + countClauses(filter.getGroupsList());
+    }
+
+    private static int countClauses(List<ConditionGroup> groups) {
+        int count = groups.size();
+        for (int index = 0; index < groups.size(); index++) {
+            ConditionGroup group = groups.get(index);
+            count += group.getConditionsCount() + countClauses(group.getGroupsList());
+        }
+        return count;
     }
 
     public boolean matchesDocument(List<String> readers, List<Attribute> attributes) {
@@ -45,11 +67,15 @@ public final class DocumentMatcher {
 
     /** Returns false if {@link #matchesAttributes} holds for every document. */
     public boolean hasConditions() {
-        return !conditionsByName.isEmpty();
+        return !conditionsByName.isEmpty() || !groups.isEmpty();
     }
 
     /** The names of {@code attributes} must be distinct. */
     public boolean matchesAttributes(List<Attribute> attributes) {
+        return matchesConditions(attributes) && (groups.isEmpty() || matchesGroups(attributes));
+    }
+
+    private boolean matchesConditions(List<Attribute> attributes) {
         int remainingCount = conditionsByName.size();
         for (int index = 0; index < attributes.size() && remainingCount > 0; index++) {
             Attribute attribute = attributes.get(index);
@@ -67,6 +93,57 @@ public final class DocumentMatcher {
         return remainingCount == 0;
     }
 
+    private boolean matchesGroups(List<Attribute> attributes) {
+        @Nullable AttributeValue[] values = new AttributeValue[valueIndexesByName.size()];
+        for (Attribute attribute : attributes) {
+            Integer index = valueIndexesByName.get(attribute.getName());
+            if (index != null) {
+                values[index] = attribute.getValue();
+            }
+        }
+        for (Group group : groups) {
+            if (!group.matchesValues(values)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private List<Group> compileGroups(List<ConditionGroup> messages) {
+        List<Group> compiled = new ArrayList<>(messages.size());
+        for (ConditionGroup group : messages) {
+            List<IndexedCondition> conditions = new ArrayList<>(group.getConditionsCount());
+            for (AttributeCondition condition : group.getConditionsList()) {
+                int valueIndex =
+                        valueIndexesByName.computeIfAbsent(condition.getName(), _ -> valueIndexesByName.size());
+                conditions.add(new IndexedCondition(valueIndex, new Condition(condition)));
+            }
+            compiled.add(new Group(
+                    group.getDisjunction(), group.getNegated(), conditions, compileGroups(group.getGroupsList())));
+        }
+        return compiled;
+    }
+
+    private record IndexedCondition(int valueIndex, Condition condition) {}
+
+    private record Group(boolean disjunction, boolean negated, List<IndexedCondition> conditions, List<Group> groups) {
+        /** An element of {@code values} is null for a missing attribute. The first member that equals {@code disjunction} decides. */
+        boolean matchesValues(@Nullable AttributeValue[] values) {
+            for (IndexedCondition member : conditions) {
+                AttributeValue value = values[member.valueIndex];
+                if ((value != null && member.condition.matchesValue(value)) == disjunction) {
+                    return disjunction != negated;
+                }
+            }
+            for (Group member : groups) {
+                if (member.matchesValues(values) == disjunction) {
+                    return disjunction != negated;
+                }
+            }
+            return disjunction == negated;
+        }
+    }
+
     /** {@code limitNumber} is the parsed {@code limit}, or null if that is no number. */
     private record Bound(AttributeValue limit, @Nullable BigDecimal limitNumber, IntPredicate acceptsOrder) {
         boolean acceptsValue(AttributeValue value, @Nullable BigDecimal number) {
@@ -82,8 +159,12 @@ public final class DocumentMatcher {
     private static final class Condition {
         private final List<Bound> bounds = new ArrayList<>();
         private final Set<Object> acceptedValues = new HashSet<>();
+        private final @Nullable String prefix;
+        private final boolean acceptsAnyValue;
 
         Condition(AttributeCondition condition) {
+            prefix = condition.hasPrefix() ? condition.getPrefix() : null;
+            acceptsAnyValue = condition.getAnyValue();
             addBound(condition.hasGt(), condition.getGt(), order -> order > 0);
             addBound(condition.hasGte(), condition.getGte(), order -> order >= 0);
             addBound(condition.hasLt(), condition.getLt(), order -> order < 0);
@@ -92,14 +173,21 @@ public final class DocumentMatcher {
         }
 
         private boolean matchesValue(AttributeValue value) {
+            if (acceptsAnyValue) {
+                return true;
+            }
             if (value.hasListValue()) {
                 return value.getListValue().getValuesList().stream()
                         .anyMatch(element -> matchesValue(AttributeValue.newBuilder()
                                 .setStringValue(element)
                                 .build()));
             }
-            if (bounds.isEmpty()) {
+            if (bounds.isEmpty() && prefix == null) {
                 return acceptedValues.contains(normalizeValue(value));
+            }
+            if (prefix != null
+                    && !(value.hasStringValue() && value.getStringValue().startsWith(prefix))) {
+                return false;
             }
             BigDecimal number = parseNumber(value);
             for (Bound bound : bounds) {

@@ -1,7 +1,9 @@
 package com.worthwise.protocol;
 
 import com.worthwise.protocol.message.Attribute;
+import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
@@ -40,11 +42,22 @@ public final class HeapSizes {
 
     /** Includes the serialized form and the {@link DocumentMatcher}. */
     public static long estimateBytes(DocumentFilter filter) {
-        long valueCount = filter.getPrincipalsCount();
-        for (int index = 0; index < filter.getConditionsCount(); index++) {
-            valueCount += 3 + filter.getConditions(index).getAnyOfCount();
+        long valueCount = filter.getPrincipalsCount() + countValues(filter.getConditionsList(), filter.getGroupsList());
+        return 2L * filter.getSerializedSize()
+                + valueCount * (STRING_BYTES + 2 * OBJECT_BYTES)
+                + 2L * Long.BYTES * filter.getDocuments().getHashesCount();
+    }
+
+    private static long countValues(List<AttributeCondition> conditions, List<ConditionGroup> groups) {
+        long valueCount = 0;
+        for (int index = 0; index < conditions.size(); index++) {
+            valueCount += 3 + conditions.get(index).getAnyOfCount();
         }
-        return 2L * filter.getSerializedSize() + valueCount * (STRING_BYTES + 2 * OBJECT_BYTES);
+        for (int index = 0; index < groups.size(); index++) {
+            ConditionGroup group = groups.get(index);
+            valueCount += 2 + countValues(group.getConditionsList(), group.getGroupsList());
+        }
+        return valueCount;
     }
 
     private static long estimateOverhead(int readerCount, List<Attribute> attributes) {

@@ -1,10 +1,12 @@
 package com.worthwise.store;
 
+import com.worthwise.index.TermQuery;
 import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -20,12 +22,16 @@ import java.util.function.Function;
  * <pre>
  * reader    = 0xFE | name
  * attribute = name | 0xFF | type (1 byte) | value, in an encoding that sorts as the values do
+ * empty list = name | 0xFF | 3
  * </pre>
  */
 public final class AccessTerms {
     // UTF-8 has neither byte.
     private static final byte[] READER_PREFIX = {(byte) 0xFE};
     private static final byte NAME_END = (byte) 0xFF;
+
+    /** The highest type. The term lets a test of existence find a list without elements. */
+    private static final int EMPTY_LIST_TYPE = 3;
 
     private AccessTerms() {}
 
@@ -35,6 +41,8 @@ public final class AccessTerms {
         for (Attribute attribute : attributes) {
             if (!attribute.getValue().hasListValue()) {
                 terms.add(encodeAttribute(attribute.getName(), attribute.getValue()));
+            } else if (attribute.getValue().getListValue().getValuesCount() == 0) {
+                terms.add(encodePrefix(attribute.getName(), EMPTY_LIST_TYPE));
             }
             for (String element : attribute.getValue().getListValue().getValuesList()) {
                 terms.add(encodeAttribute(
@@ -45,12 +53,24 @@ public final class AccessTerms {
         return terms;
     }
 
-    /** A document passes if it has a term in one range of every clause. The last clause holds the principals. */
-    public static List<List<TermRange>> listClauses(DocumentFilter filter) {
-        List<List<TermRange>> clauses = new ArrayList<>();
-        filter.getConditionsList().forEach(condition -> clauses.add(listRanges(condition)));
-        clauses.add(createRangeView(filter.getPrincipalsList(), AccessTerms::encodeReader));
-        return clauses;
+    /** Translates the conditions and principals of {@code filter}, but not its document hashes. */
+    public static TermQuery createQuery(DocumentFilter filter) {
+        List<TermQuery> operands = listOperands(filter.getConditionsList(), filter.getGroupsList());
+        operands.add(new TermQuery.AnyTerm(createRangeView(filter.getPrincipalsList(), AccessTerms::encodeReader)));
+        return new TermQuery.And(operands);
+    }
+
+    private static List<TermQuery> listOperands(List<AttributeCondition> conditions, List<ConditionGroup> groups) {
+        List<TermQuery> operands = new ArrayList<>();
+        conditions.forEach(condition -> operands.add(new TermQuery.AnyTerm(listRanges(condition))));
+        for (ConditionGroup group : groups) {
+            List<TermQuery> members = listOperands(group.getConditionsList(), group.getGroupsList());
+            TermQuery query = members.size() == 1
+                    ? members.getFirst()
+                    : group.getDisjunction() ? new TermQuery.Or(members) : new TermQuery.And(members);
+            operands.add(group.getNegated() ? new TermQuery.Not(query) : query);
+        }
+        return operands;
     }
 
     /** Encodes each of {@code values} when it is read, because all ranges together take twice the memory of the filter. */
@@ -70,7 +90,14 @@ public final class AccessTerms {
 
     private static List<TermRange> listRanges(AttributeCondition condition) {
         String name = condition.getName();
-        if (!condition.hasGt() && !condition.hasGte() && !condition.hasLt() && !condition.hasLte()) {
+        if (condition.getAnyValue()) {
+            return List.of(new TermRange(encodePrefix(name, 0), encodePrefix(name, EMPTY_LIST_TYPE + 1)));
+        }
+        if (!condition.hasGt()
+                && !condition.hasGte()
+                && !condition.hasLt()
+                && !condition.hasLte()
+                && !condition.hasPrefix()) {
             List<TermRange> ranges = createRangeView(condition.getAnyOfList(), value -> encodeAttribute(name, value));
             // Numbers are slow to encode, and a vector index reads the ranges under its lock.
             return condition.getAnyOfList().stream().anyMatch(AttributeValue::hasNumberValue)
@@ -82,6 +109,14 @@ public final class AccessTerms {
         range = condition.hasGte() ? applyLowerBound(range, name, condition.getGte(), TermRange::start) : range;
         range = condition.hasLt() ? applyUpperBound(range, name, condition.getLt(), TermRange::start) : range;
         range = condition.hasLte() ? applyUpperBound(range, name, condition.getLte(), TermRange::end) : range;
+        if (condition.hasPrefix()) {
+            byte[] start = encodeAttribute(
+                    name,
+                    AttributeValue.newBuilder()
+                            .setStringValue(condition.getPrefix())
+                            .build());
+            range = range.intersectRange(start, concatenateBytes(start, new byte[] {NAME_END}));
+        }
         return List.of(range);
     }
 

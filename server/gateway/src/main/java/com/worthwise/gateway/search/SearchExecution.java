@@ -81,7 +81,7 @@ final class SearchExecution {
                 });
     }
 
-    /** Skips the candidates of documents that have all their hits. */
+    /** Skips the candidates of documents that have all their hits, or that only share a hash with one of {@code document_ids}. */
     private List<Candidate> takeCandidates(int maxCount) {
         List<Candidate> candidates = new ArrayList<>();
         while (candidates.size() < maxCount) {
@@ -90,7 +90,8 @@ final class SearchExecution {
                 break;
             }
             for (Candidate candidate : next) {
-                if (!hitList.isDocumentFull(candidate.getDocumentKey())) {
+                if (!hitList.isDocumentFull(candidate.getDocumentKey())
+                        && query.includesDocument(candidate.getDocumentKey())) {
                     candidates.add(candidate);
                 }
             }

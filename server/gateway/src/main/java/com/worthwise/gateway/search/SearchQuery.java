@@ -4,31 +4,31 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
-import com.worthwise.gateway.http.AttributeJson;
+import com.worthwise.gateway.http.FilterParser;
+import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.keyword.Phrases;
-import com.worthwise.protocol.message.AttributeCondition;
-import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.message.DocumentHashes;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The validated body of a search request. It has a text or a vector, and in the mode hybrid possibly both. */
 final class SearchQuery {
     private static final int MAX_QUERY_BYTES = 8 << 10;
-    private static final int MAX_FILTER_BYTES = 8 << 20;
+    private static final int MAX_DOCUMENT_ID_COUNT = 10_000;
     private static final int MAX_TOP_K = 1000;
     private static final int MAX_PRINCIPAL_COUNT = 10_000;
     private static final int MAX_PHRASE_COUNT = 16;
     private static final int MAX_PHRASE_BYTES = 1 << 10;
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
-    /** The most values in one filter. No 16 KiB of attributes comes near it, and it bounds the memory of a request. */
-    private static final int MAX_FILTER_VALUE_COUNT = 100_000;
-
+    private final ApiRequest request;
     private final int dimensions;
     private final PrechargedAdmission admission;
     private final SearchMemory memory;
@@ -36,22 +36,23 @@ final class SearchQuery {
     private @Nullable ByteString text;
     private float @Nullable [] vector;
     private @Nullable Phrases phrases;
+    private @Nullable Set<ByteString> documentKeys;
     private SearchMode mode = SearchMode.VECTOR;
     private int topK = 10;
     private int maxHitsPerDocument = MAX_TOP_K;
     private long minVersion;
     private boolean exact;
     private long timeoutMillis = 2000;
-    private int filterValueCount;
 
-    private SearchQuery(int dimensions, PrechargedAdmission admission) {
+    private SearchQuery(ApiRequest request, int dimensions, PrechargedAdmission admission) {
+        this.request = request;
         this.admission = admission;
         memory = new SearchMemory(admission);
         this.dimensions = dimensions;
     }
 
     static SearchQuery parseRequest(ApiRequest request, int dimensions) {
-        SearchQuery query = new SearchQuery(dimensions, new PrechargedAdmission(request.getAdmission()));
+        SearchQuery query = new SearchQuery(request, dimensions, new PrechargedAdmission(request.getAdmission()));
         request.parseBody(query::readField);
         if (query.mode != SearchMode.VECTOR && query.text == null) {
             throw ApiException.ofInvalidRequest(
@@ -84,6 +85,11 @@ final class SearchQuery {
 
     DocumentFilter buildFilter() {
         return filter.build();
+    }
+
+    /** Returns false if {@code document_ids} excludes the document. The stores compare only its hash. */
+    boolean includesDocument(ByteString documentKey) {
+        return documentKeys == null || documentKeys.contains(documentKey);
     }
 
     PrechargedAdmission getAdmission() {
@@ -133,18 +139,27 @@ final class SearchQuery {
             case "max_hits_per_document" -> maxHitsPerDocument = (int) input.readInteger(name, 1, MAX_TOP_K);
             case "principals" ->
                 filter.clearPrincipals().addAllPrincipals(input.readPrincipals(name, MAX_PRINCIPAL_COUNT));
-            case "filter" -> {
-                int startByte = input.getByteOffset();
-                input.readObject(name, this::readCondition);
-                if (input.getByteOffset() - startByte >= MAX_FILTER_BYTES) {
-                    throw ApiException.ofExceededLimit(name, MAX_FILTER_BYTES, "bytes");
-                }
-            }
+            case "filter" -> FilterParser.readFilter(input, filter);
+            case "document_ids" -> readDocumentIds(input);
             case "min_version" -> minVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
             case "exact" -> exact = input.readBoolean(name);
             case "timeout_ms" -> timeoutMillis = input.readInteger(name, 1, MAX_TIMEOUT_MILLIS);
             default -> throw JsonInput.createUnknownFieldError(name);
         }
+    }
+
+    private void readDocumentIds(JsonInput input) throws IOException {
+        ByteString workspaceKey = request.createWorkspaceKey();
+        Set<ByteString> keys = new HashSet<>();
+        for (String documentId : input.readStrings("document_ids", MAX_DOCUMENT_ID_COUNT)) {
+            keys.add(Keys.createDocumentKey(
+                    workspaceKey, Identifiers.requireValid(documentId, "an element of document_ids")));
+        }
+        admission.reserveBytes((long) keys.size() * workspaceKey.size());
+        DocumentHashes.Builder hashes = DocumentHashes.newBuilder();
+        keys.stream().mapToLong(Keys::getDocumentHash).sorted().distinct().forEach(hashes::addHashes);
+        filter.setDocuments(hashes);
+        documentKeys = keys;
     }
 
     private static @Nullable Phrases readPhrases(JsonInput input) throws IOException {
@@ -186,66 +201,5 @@ final class SearchQuery {
             unitVector[index] = (float) (values[index] / length);
         }
         return unitVector;
-    }
-
-    private void readCondition(JsonInput input, String attributeName) throws IOException {
-        String name = "the filter on " + ApiException.quoteInput(attributeName);
-        AttributeCondition.Builder condition = AttributeCondition.newBuilder().setName(attributeName);
-        countFilterValue();
-        switch (input.getToken()) {
-            case START_OBJECT -> {
-                input.readObject(name, (_, operator) -> readBound(input, operator, name, condition));
-                requireBoundsOfOneType(name, condition);
-            }
-            case START_ARRAY -> {
-                while (input.advanceToElement()) {
-                    countFilterValue();
-                    condition.addAnyOf(AttributeJson.readScalar(
-                            input, "an element of " + name, "a string, a number or a boolean"));
-                }
-            }
-            default ->
-                condition.addAnyOf(AttributeJson.readScalar(input, name, "a value, a list or an object of bounds"));
-        }
-        filter.addConditions(condition);
-    }
-
-    private static void requireBoundsOfOneType(String filterName, AttributeCondition.Builder condition) {
-        List<AttributeValue> bounds =
-                List.of(condition.getGt(), condition.getGte(), condition.getLt(), condition.getLte());
-        boolean hasNumber = bounds.stream().anyMatch(AttributeValue::hasNumberValue);
-        boolean hasString = bounds.stream().anyMatch(AttributeValue::hasStringValue);
-        if (!hasNumber && !hasString) {
-            throw ApiException.ofInvalidRequest(filterName + " needs at least one of gt, gte, lt and lte");
-        }
-        if (hasNumber && hasString) {
-            throw ApiException.ofInvalidRequest(
-                    filterName + " has a number bound and a string bound: expected bounds of one type");
-        }
-    }
-
-    private void countFilterValue() {
-        if (++filterValueCount > MAX_FILTER_VALUE_COUNT) {
-            throw ApiException.ofExceededLimit("filter", MAX_FILTER_VALUE_COUNT, "conditions and list elements");
-        }
-    }
-
-    private static void readBound(
-            JsonInput input, String operator, String filterName, AttributeCondition.Builder condition)
-            throws IOException {
-        Consumer<AttributeValue> setBound = switch (operator) {
-            case "gt" -> condition::setGt;
-            case "gte" -> condition::setGte;
-            case "lt" -> condition::setLt;
-            case "lte" -> condition::setLte;
-            default ->
-                throw ApiException.ofInvalidRequest("unknown field " + ApiException.quoteInput(operator) + " in "
-                        + filterName + ": expected gt, gte, lt or lte");
-        };
-        String name = operator + " in " + filterName;
-        if (input.getToken().isBoolean()) {
-            throw input.createTypeError(name, "a number or a string");
-        }
-        setBound.accept(AttributeJson.readScalar(input, name, "a number or a string"));
     }
 }

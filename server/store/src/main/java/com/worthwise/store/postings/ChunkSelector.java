@@ -172,6 +172,9 @@ final class ChunkSelector {
         DocumentList documents = page.documents;
         Long2ObjectMap<Boolean> matchesByAccessId = new Long2ObjectOpenHashMap<>(4);
         for (int index = 0; index < documents.getDocumentCount(); index++) {
+            if (!filter.matchesDocumentHash(documents.getDocumentHash(index))) {
+                continue;
+            }
             int documentIndex = index;
             int start = documents.getFirstItemIndex(index);
             int end = documents.getFirstItemIndex(index + 1);
@@ -192,6 +195,9 @@ final class ChunkSelector {
 
     /** Returns the newest header of a document, or null if the search may not see it. */
     private @Nullable EntryReference findMatchingHeader(DocumentPage page, int documentIndex) {
+        if (!filter.matchesDocumentHash(page.documents.getDocumentHash(documentIndex))) {
+            return null;
+        }
         if (!page.equals(resolvedPage) || documentIndex != resolvedIndex) {
             resolvedPage = page;
             resolvedIndex = documentIndex;

@@ -1,6 +1,7 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
@@ -19,7 +20,7 @@ record KeywordRead(SearchKeywordsRequest request, KeywordContext context, long d
         implements ReadOperation<SearchableTextStore, SearchKeywordsResponse> {
     private static final int MIN_LONG_SCAN_PAGE_COUNT = 400;
     private static final int MAX_ORDINARY_TERM_COUNT = 64;
-    private static final int MAX_ORDINARY_CONDITION_COUNT = 8;
+    private static final int MAX_ORDINARY_CONDITION_COUNT = 16;
     private static final int MAX_ORDINARY_CANDIDATE_COUNT = 4096;
 
     /** The remaining time divided by this is kept for the response and the gateway's join. */
@@ -38,7 +39,7 @@ record KeywordRead(SearchKeywordsRequest request, KeywordContext context, long d
     @Override
     public ReadCost estimateCost(SearchableTextStore store) {
         if (request.getTermsCount() > MAX_ORDINARY_TERM_COUNT
-                || request.getFilter().getConditionsCount() > MAX_ORDINARY_CONDITION_COUNT
+                || DocumentMatcher.countClauses(request.getFilter()) > MAX_ORDINARY_CONDITION_COUNT
                 || request.getCandidateCount() > MAX_ORDINARY_CANDIDATE_COUNT) {
             return ReadCost.FULL_SCAN;
         }

@@ -44,8 +44,10 @@ final class MatchFinder {
         int documentIndex = documents.findItemDocument(vectorIndex);
         EntryReference header = matchingHeaders[documentIndex];
         if (header == null) {
-            header = new EntryReference(source, documentIndex)
-                    .selectHeader(slice.listEntries(documents.getDocumentHash(documentIndex)));
+            long documentHash = documents.getDocumentHash(documentIndex);
+            header = target.matchesDocumentHash(documentHash)
+                    ? new EntryReference(source, documentIndex).selectHeader(slice.listEntries(documentHash))
+                    : null;
             if (header == null || !matchesFilter(header)) {
                 mismatchedVectors.set(
                         documents.getFirstItemIndex(documentIndex), documents.getFirstItemIndex(documentIndex + 1));

@@ -14,6 +14,11 @@ public interface ScanTarget {
 
     boolean matchesAccess(ByteString encodedAccess);
 
+    /** Returns false if the search is limited to documents with other hashes. */
+    default boolean matchesDocumentHash(long documentHash) {
+        return true;
+    }
+
     /** Returns the documents whose chunks are of no use, whatever their access. */
     default Set<ByteString> getExcludedKeys() {
         return Set.of();

@@ -41,6 +41,7 @@ final class SelectiveFilter {
             mismatchedAccessIds.clear();
             for (int index = 0; index < documents.getDocumentCount(); index++) {
                 if (documents.getVersion(index) == DocumentEntry.NO_HEADER
+                        || !target.matchesDocumentHash(documents.getDocumentHash(index))
                         || mismatchedAccessIds.contains(documents.getAccessId(index))) {
                     continue;
                 }
@@ -80,6 +81,7 @@ final class SelectiveFilter {
             DocumentList documents = source.documents;
             for (; index < documents.getDocumentCount(); index += documentCount / SAMPLE_COUNT) {
                 if (documents.getVersion(index) != DocumentEntry.NO_HEADER
+                        && target.matchesDocumentHash(documents.getDocumentHash(index))
                         && target.matchesAccess(documents.getAccess(index))) {
                     return false;
                 }

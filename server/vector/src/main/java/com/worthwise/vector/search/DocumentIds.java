@@ -3,8 +3,10 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Maps the documents of one workspace to their IDs in its index. Not thread-safe.
@@ -63,6 +65,16 @@ final class DocumentIds implements AutoCloseable {
 
     int[] findAnyIds(long[] documentHashes) {
         return table.findIds(documentHashes);
+    }
+
+    /** Returns the IDs of all documents with one of {@code sortedHashes}, and {@link #ABSENT} for some hashes. */
+    int[] findAllIds(long[] sortedHashes) {
+        return IntStream.concat(
+                        Arrays.stream(findAnyIds(sortedHashes)),
+                        collidingIdsByKeyDigest.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .filter(id -> Arrays.binarySearch(sortedHashes, getDocumentHash(id)) >= 0))
+                .toArray();
     }
 
     long getDocumentHash(int documentId) {

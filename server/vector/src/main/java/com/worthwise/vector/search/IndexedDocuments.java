@@ -9,7 +9,6 @@ import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermPostings;
-import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.DocumentRow;
@@ -233,11 +232,11 @@ final class IndexedDocuments implements ListCodec.Documents {
     /** The tags of the result are chunk tags, so several of its entries can have the same handle. */
     Shortlist findCandidates(
             QueryVector query,
-            List<List<TermRange>> clauses,
+            IndexFilter filter,
             Set<ByteString> excludedKeys,
             int candidateCount,
             double workspaceShare) {
-        DocumentSet documents = postings.findDocuments(clauses);
+        DocumentSet documents = filter.findDocuments(postings, ids);
         if (!excludedKeys.isEmpty()) {
             documents = documents.copyWithout(
                     excludedKeys.stream().mapToInt(ids::findId).toArray());
@@ -253,11 +252,11 @@ final class IndexedDocuments implements ListCodec.Documents {
         return shortlist;
     }
 
-    /** Returns the chunks of the documents that pass {@code clauses}, or null if there are over {@code maxCount}. */
+    /** Returns the chunks of the documents that pass {@code filter}, or null if there are over {@code maxCount}. */
     @Nullable
-    ChunkHandles listChunks(List<List<TermRange>> clauses, int maxCount) {
+    ChunkHandles listChunks(IndexFilter filter, int maxCount) {
         ChunkHandles handles = new ChunkHandles();
-        postings.findDocuments(clauses)
+        filter.findDocuments(postings, ids)
                 .streamDocumentIds()
                 .takeWhile(_ -> handles.getCount() <= maxCount)
                 .forEach(documentId -> {

@@ -258,6 +258,11 @@ public final class VectorSearch implements ScanTarget {
     }
 
     @Override
+    public boolean matchesDocumentHash(long documentHash) {
+        return filter.matchesDocumentHash(documentHash);
+    }
+
+    @Override
     public Set<ByteString> getExcludedKeys() {
         return excludedKeys;
     }

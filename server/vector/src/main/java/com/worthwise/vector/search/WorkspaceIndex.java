@@ -9,11 +9,9 @@ import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.StagedComputation;
-import com.worthwise.index.TermRange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
-import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayDeque;
@@ -309,10 +307,10 @@ final class WorkspaceIndex {
             int candidateCount,
             double workspaceShare,
             long minVersion) {
-        List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        IndexFilter indexFilter = new IndexFilter(filter);
         return readIndex(minVersion, queuedAge -> {
             Shortlist shortlist =
-                    documents.findCandidates(query, clauses, excludedKeys, candidateCount, workspaceShare);
+                    documents.findCandidates(query, indexFilter, excludedKeys, candidateCount, workspaceShare);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         });
     }
@@ -320,10 +318,10 @@ final class WorkspaceIndex {
     /** Returns every chunk that passes {@code filter}, or null if a scan is cheaper or the index is closed. */
     @Nullable
     MatchingChunks listFewMatches(DocumentFilter filter, long minVersion) {
-        List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        IndexFilter indexFilter = new IndexFilter(filter);
         int maxCount = Math.min(MAX_LISTED_COUNT, statistics.entryCount() / SCANNED_COUNT_PER_READ);
         return readIndex(minVersion, queuedAge -> {
-            ChunkHandles handles = documents.listChunks(clauses, maxCount);
+            ChunkHandles handles = documents.listChunks(indexFilter, maxCount);
             return handles == null ? null : new MatchingChunks(handles, queuedAge);
         });
     }

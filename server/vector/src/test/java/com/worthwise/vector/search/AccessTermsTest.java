@@ -6,10 +6,11 @@ import com.sun.management.ThreadMXBean;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
-import com.worthwise.index.TermRange;
+import com.worthwise.index.TermQuery;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
+import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
 import java.lang.management.ManagementFactory;
@@ -62,13 +63,15 @@ class AccessTermsTest {
                 .build();
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         // This call loads the classes.
-        AccessTerms.listClauses(filter);
+        AccessTerms.createQuery(filter);
 
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        List<List<TermRange>> clauses = AccessTerms.listClauses(filter);
+        TermQuery query = AccessTerms.createQuery(filter);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
 
-        assertThat(clauses).map(List::size).containsExactly(8000, 10_000);
+        assertThat(((TermQuery.And) query).operands())
+                .map(operand -> ((TermQuery.AnyTerm) operand).ranges().size())
+                .containsExactly(8000, 10_000);
         assertThat(allocatedBytes).isLessThan(1 << 20);
     }
 
@@ -100,7 +103,7 @@ class AccessTermsTest {
                     .mapToInt(Map.Entry::getKey)
                     .sorted()
                     .toArray();
-            DocumentSet found = postings.findDocuments(AccessTerms.listClauses(filter));
+            DocumentSet found = postings.findDocuments(AccessTerms.createQuery(filter));
             assertThat(IntStream.rangeClosed(0, maxId)
                             .filter(found::containsDocument)
                             .toArray())
@@ -131,17 +134,37 @@ class AccessTermsTest {
     private DocumentFilter createFilter() {
         DocumentFilter.Builder filter = DocumentFilter.newBuilder().addAllPrincipals(createStrings(100));
         for (int count = random.nextInt(3); count > 0; count--) {
-            AttributeCondition.Builder condition = filter.addConditionsBuilder().setName(selectElement(NAMES));
-            if (random.nextInt(3) == 0) {
-                random.ints(random.nextInt(4), 0, 3).forEach(type -> condition.addAnyOf(createValue(type)));
-                continue;
-            }
-            List<Consumer<AttributeValue>> setters =
-                    List.of(condition::setGt, condition::setGte, condition::setLt, condition::setLte);
-            random.ints(random.nextInt(1, 3), 0, 2)
-                    .forEach(type -> selectElement(setters).accept(createValue(type)));
+            filter.addConditions(createCondition());
         }
-        return filter.build();
+        return (random.nextBoolean() ? filter : filter.addGroups(createGroup(3))).build();
+    }
+
+    private ConditionGroup createGroup(int depth) {
+        ConditionGroup.Builder group =
+                ConditionGroup.newBuilder().setDisjunction(random.nextBoolean()).setNegated(random.nextBoolean());
+        for (int count = random.nextInt(4); count > 0; count--) {
+            if (depth > 0 && random.nextInt(3) == 0) {
+                group.addGroups(createGroup(depth - 1));
+            } else {
+                group.addConditions(createCondition());
+            }
+        }
+        return group.build();
+    }
+
+    private AttributeCondition createCondition() {
+        AttributeCondition.Builder condition = AttributeCondition.newBuilder().setName(selectElement(NAMES));
+        List<Consumer<AttributeValue>> setters =
+                List.of(condition::setGt, condition::setGte, condition::setLt, condition::setLte);
+        switch (random.nextInt(6)) {
+            case 0 -> random.ints(random.nextInt(4), 0, 3).forEach(type -> condition.addAnyOf(createValue(type)));
+            case 1 -> condition.setAnyValue(true);
+            case 2 -> condition.setPrefix(random.nextBoolean() ? selectElement(STRINGS) : "s" + random.nextInt(20));
+            default ->
+                random.ints(random.nextInt(1, 3), 0, 2)
+                        .forEach(type -> selectElement(setters).accept(createValue(type)));
+        }
+        return condition.build();
     }
 
     private AttributeValue createValue(int type) {

@@ -10,7 +10,7 @@ import com.worthwise.index.KernelSelection;
 import com.worthwise.index.NativeMemory;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.Shortlist;
-import com.worthwise.index.TermRange;
+import com.worthwise.index.TermQuery;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
@@ -20,7 +20,6 @@ import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.store.AccessTerms;
 import com.worthwise.testkit.workload.Corpus;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.FilterShape;
@@ -277,9 +276,14 @@ public final class LargeWorkspaceBenchmark {
         long foundCount = 0;
         long expectedCount = 0;
         for (int query = 0; query < QUERY_COUNT; query++) {
-            searchIndex(index, (query + QUERY_COUNT / 2) % QUERY_COUNT, List::of, topK, unfilteredCosts);
+            searchIndex(
+                    index,
+                    (query + QUERY_COUNT / 2) % QUERY_COUNT,
+                    () -> new IndexFilter(DocumentFilter.getDefaultInstance(), new TermQuery.And(List.of())),
+                    topK,
+                    unfilteredCosts);
             DocumentFilter filter = convertFilter(filters[shape][query]);
-            List<Integer> results = searchIndex(index, query, () -> AccessTerms.listClauses(filter), topK, costs);
+            List<Integer> results = searchIndex(index, query, () -> new IndexFilter(filter), topK, costs);
             List<Integer> expected = expectedResults[shape][query].listBest(topK);
             expectedCount += expected.size();
             foundCount += results.stream().filter(expected::contains).count();
@@ -295,12 +299,12 @@ public final class LargeWorkspaceBenchmark {
     }
 
     private List<Integer> searchIndex(
-            IndexedDocuments index, int query, Supplier<List<List<TermRange>>> clauses, int topK, SearchCosts costs) {
+            IndexedDocuments index, int query, Supplier<IndexFilter> filter, int topK, SearchCosts costs) {
         // As many as the gateway requests.
         int candidateCount = topK + 4 + topK / 8;
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         QueryVector vector = codec.prepareQuery(queries[query]);
-        Shortlist shortlist = index.findCandidates(vector, clauses.get(), Set.of(), candidateCount, 1);
+        Shortlist shortlist = index.findCandidates(vector, filter.get(), Set.of(), candidateCount, 1);
         TopChunks results = new TopChunks(candidateCount);
         for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; costs.batchCount++) {
             for (; rank < end; rank++, costs.fullCodeCount++) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,15 @@ class InvalidRequestTest {
             {'query': 'a', 'filter': {'k': null}}       | filter on "k"
             {'query': 'a', 'filter': {'k': {}}}         | filter on "k"
             {'query': 'a', 'filter': {'k': [[1]]}}      | filter on "k"
+            {'query': 'a', 'filter': {'$or': {'k': 1}}} | $or in filter must be a list
+            {'query': 'a', 'filter': {'$and': [1]}}     | an element of $and in filter must be an object
+            {'query': 'a', 'filter': {'$not': [{}]}}    | $not in filter must be an object
+            {'query': 'a', 'filter': {'$not': null}}    | $not
+            {'query': 'a', 'filter': {'k': {'exists': 1}}} | exists in the filter on "k"
+            {'query': 'a', 'filter': {'k': {'prefix': 1}}} | prefix in the filter on "k"
+            {'query': 'a', 'filter': {'k': {'prefix': 'a', 'gt': 1}}} | has a number bound and a prefix
+            {'query': 'a', 'document_ids': 'd'}         | document_ids must be a list
+            {'query': 'a', 'document_ids': ['']}        | an element of document_ids
             {'query': 'a', 'filter': {'k': {'ne': 1}}}  | "ne"
             {'query': 'a', 'filter': {'k': {'gt': true}}} | gt
             {'query': 'a', 'filter': {'k': {'gt': 1, 'lte': '5'}}} | filter on "k" has a number bound and a string bound
@@ -213,6 +223,39 @@ class InvalidRequestTest {
                 .searchDocuments(
                         Map.of("query", "a", "filter", Map.of("a", Collections.nCopies(1000, createText(9000)))))
                 .requireProblem(413, "too_large", "filter");
+    }
+
+    @Test
+    void limitsFilterExpressionsAndDocumentIds() {
+        workspace.putDocument("d", "{'text': 'a', 'attributes': {'k': 7}}");
+        workspace.searchAllChunks();
+        Function<Object, Reply> search = filter -> workspace.searchDocuments(Map.of("query", "a", "filter", filter));
+        checkLimit("levels", 32, depth -> {
+            Object filter = Map.of("k", Map.of("exists", false));
+            for (int level = 0; level < depth; level++) {
+                filter = Map.of("k", 7, "$or", List.of(filter, Map.of("other", 1)));
+            }
+            return search.apply(filter);
+        });
+        checkLimit(
+                "conditions and groups",
+                1024,
+                count -> search.apply(Map.of(
+                        "k",
+                        7,
+                        "$or",
+                        IntStream.range(1, count)
+                                .mapToObj(index -> Map.of("k" + index, 1))
+                                .toList())));
+        checkLimit(
+                "document_ids",
+                10_000,
+                count -> workspace.searchDocuments(
+                        Map.of("query", "a", "document_ids", Collections.nCopies(count, "d"))));
+        Reply equalities = search.apply(Map.of(
+                "$or",
+                IntStream.range(0, 5000).mapToObj(index -> Map.of("k", index)).toList()));
+        assertThat(equalities.listHitValues("document_id")).containsExactly("d");
     }
 
     @Test
