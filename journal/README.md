@@ -16,6 +16,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Ordered and resent writes](resent-writes.md)
 - [Chunk boundaries](chunker.md)
 - [Format versions and upgrades](format-versions.md)
+- [One budget for background I/O](background-budget.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
 ## Restarts, recovery and failures

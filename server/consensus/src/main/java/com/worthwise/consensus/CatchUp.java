@@ -313,6 +313,7 @@ final class CatchUp {
         context.host().metrics.copiedStateBytes.increment(batchBytes);
         double share = state.machine.getCopyBacklogShare();
         HostContext host = context.host();
+        host.environment.getBackgroundBudget().chargeBytes(batchBytes);
         long elapsedNanos = host.environment.getClock().getMonotonicNanos() - requestNanos;
         return Collections.max(List.of(
                 response.getDamaged() ? RetryPolicy.FOREGROUND.firstDelay() : Duration.ZERO,

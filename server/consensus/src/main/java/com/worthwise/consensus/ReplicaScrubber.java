@@ -94,7 +94,9 @@ final class ReplicaScrubber {
             long nowNanos = context.host().environment.getClock().getMonotonicNanos();
             context.loop()
                     .schedule(
-                            context.host().scrubThrottle.chargeUnits(ScrubPass.STEP_BYTES, nowNanos),
+                            ScrubPass.chargeStep(
+                                    context.host().environment.getBackgroundBudget(),
+                                    context.host().scrubThrottle.chargeUnits(ScrubPass.STEP_BYTES, nowNanos)),
                             () -> runStep(pass));
         }
     }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class PartitionEraser implements ErasureTarget {
     private final Database database;
     private final PartitionState state;
     private final BooleanSupplier purging;
+    private final LongSupplier sizeSource;
     private final boolean openedIncomplete;
     private final PendingResults results = new PendingResults();
     /** After a split, the files hold the rows of the other side until the next erasure. */
@@ -55,7 +57,9 @@ final class PartitionEraser implements ErasureTarget {
             RaftGroup group,
             Database database,
             PartitionState state,
-            BooleanSupplier purging) {
+            BooleanSupplier purging,
+            LongSupplier sizeSource) {
+        this.sizeSource = sizeSource;
         this.environment = environment;
         this.group = group;
         this.database = database;
@@ -73,6 +77,11 @@ final class PartitionEraser implements ErasureTarget {
     @Override
     public boolean mayHoldKeys(KeyRange range) {
         return KeyRanges.isOverlapping(rangeInFiles, range);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return sizeSource.getAsLong();
     }
 
     @Override

@@ -97,7 +97,8 @@ final class PartitionReplica implements StateMachine {
         purger = new RowPurger(
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
-        eraser = new PartitionEraser(context.getEnvironment(), group, database, state, () -> purgeScheduled);
+        eraser = new PartitionEraser(
+                context.getEnvironment(), group, database, state, () -> purgeScheduled, () -> sizeBytes);
         context.addReplica(this);
         group.getEventLoop().scheduleRepeatedly(PERIODIC_TASK_INTERVAL, this::runPeriodicTasks);
         schedulePurge();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -30,6 +31,7 @@ final class ErasurePass {
     private final Supplier<List<ErasureTarget>> targetSource;
     private final KeyRange range;
     private final int maxRunningCount;
+    private final Predicate<ErasureTarget> startPermit;
     private final long startWallClockMillis;
     private final Set<ErasureTarget> erasedTargets = ConcurrentHashMap.newKeySet();
     private final Set<ErasureTarget> runningTargets = new HashSet<>();
@@ -42,12 +44,15 @@ final class ErasurePass {
 
     private record Failure(String reason, int count, long retryMillis) {}
 
+    /** {@code startPermit} can defer the first attempt of a target. */
     ErasurePass(
             Clock clock,
             EventLoop loop,
             Supplier<List<ErasureTarget>> targetSource,
             KeyRange range,
-            int maxRunningCount) {
+            int maxRunningCount,
+            Predicate<ErasureTarget> startPermit) {
+        this.startPermit = startPermit;
         this.clock = clock;
         this.loop = loop;
         this.targetSource = targetSource;
@@ -104,7 +109,10 @@ final class ErasurePass {
             invalidateSharedTargets();
         }
         targets.stream().filter(target -> !target.isShared()).forEach(this::startIfDue);
-        if (runningTargets.stream().allMatch(failures::containsKey)) {
+        if (runningTargets.stream().allMatch(failures::containsKey)
+                && targets.stream()
+                        .noneMatch(target ->
+                                !target.isShared() && needsErasure(target) && !failures.containsKey(target))) {
             targets.stream().filter(ErasureTarget::isShared).forEach(this::startIfDue);
         }
     }
@@ -123,9 +131,11 @@ final class ErasurePass {
                 || runningCount >= maxRunningCount
                 || !needsErasure(target)
                 || (previous != null && clock.getMonotonicMillis() < previous.retryMillis())
-                || !runningTargets.add(target)) {
+                || runningTargets.contains(target)
+                || (previous == null && !startPermit.test(target))) {
             return;
         }
+        runningTargets.add(target);
         long changeCountAtStart = changeCount;
         Futures.handleOnLoop(
                 target.eraseRemovedContent(),

@@ -17,6 +17,11 @@ public interface ErasureTarget {
      */
     CompletableFuture<?> eraseRemovedContent();
 
+    /** Returns about how many bytes an erasure rewrites, or 0 if those are few. */
+    default long getSizeBytes() {
+        return 0;
+    }
+
     /** Returns true if the replica was empty or incomplete when it was opened, so that other nodes supply its content. */
     default boolean wasOpenedIncomplete() {
         return false;

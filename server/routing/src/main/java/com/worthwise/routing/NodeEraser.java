@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,7 +138,7 @@ public final class NodeEraser implements ControllerLink.Participant {
                 ? null
                 : new RequestedPass(
                         request.getOperationId(),
-                        createPass(Keys.getPrefixRange(request.getWorkspaceKey()), REQUESTED_CONCURRENCY));
+                        createPass(Keys.getPrefixRange(request.getWorkspaceKey()), REQUESTED_CONCURRENCY, _ -> true));
         advanceRequestedPass();
     }
 
@@ -159,7 +160,13 @@ public final class NodeEraser implements ControllerLink.Participant {
             long ageMillis = getAgeMillis();
             if (ageMillis >= computeIntervalMillis(maxDelayMillis, record.getDurationMillis()) - jitterMillis
                     || ageMillis < -maxDelayMillis / 8) {
-                periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY);
+                ErasureSchedule schedule = new ErasureSchedule(
+                        environment.getClock(),
+                        environment.getBackgroundBudget(),
+                        targetSource.get(),
+                        maxDelayMillis,
+                        ageMillis < 0 ? 0 : maxDelayMillis - ageMillis);
+                periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY, schedule::tryStartErasure);
                 periodicPass.startErasures();
             }
             return;
@@ -186,7 +193,8 @@ public final class NodeEraser implements ControllerLink.Participant {
                     loop,
                     () -> receivedReplicas.listTargets(computeDueReceiptMillis()),
                     KeyRanges.ALL_KEYS,
-                    PERIODIC_CONCURRENCY);
+                    PERIODIC_CONCURRENCY,
+                    _ -> true);
         }
         if (receiptPass != null) {
             receiptPass.startErasures();
@@ -244,8 +252,8 @@ public final class NodeEraser implements ControllerLink.Participant {
         return environment.getClock().getWallClockMillis();
     }
 
-    private ErasurePass createPass(KeyRange range, int maxRunningCount) {
-        return new ErasurePass(environment.getClock(), loop, targetSource, range, maxRunningCount);
+    private ErasurePass createPass(KeyRange range, int maxRunningCount, Predicate<ErasureTarget> startPermit) {
+        return new ErasurePass(environment.getClock(), loop, targetSource, range, maxRunningCount, startPermit);
     }
 
     private long getAgeMillis() {

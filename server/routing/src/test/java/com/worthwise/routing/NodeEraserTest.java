@@ -63,6 +63,36 @@ class NodeEraserTest {
                 .isLessThanOrEqualTo(14);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void spreadsLargeReplicasOverThePassAndMeetsTheDeadline(boolean busy, boolean restarting) {
+        List<Target> replicas = IntStream.range(0, 8)
+                .mapToObj(index -> new Target("large " + index, false))
+                .toList();
+        replicas.forEach(large -> large.sizeBytes = 10L << 30);
+        targets.addAll(replicas);
+        node.crash();
+        startNode();
+        for (int second = 1; second <= 3600; second++) {
+            node.getBackgroundBudget().chargeBytes(busy ? 1 << 30 : 0);
+            simulation.runFor(Duration.ofSeconds(1));
+            for (ErasureTarget target : targets) {
+                assertThat(simulation.getNowNanos() - ((Target) target).erasedBeforeNanos)
+                        .isLessThan(MAX_DELAY.toNanos());
+            }
+            if (restarting && second % 61 == 0) {
+                node.crash();
+                startNode();
+            }
+            if (!restarting && replicas.getLast().erasureCount == 1 && replicas.getFirst().erasureCount == 1) {
+                assertThat(Duration.ofNanos(
+                                        replicas.getLast().erasedBeforeNanos - replicas.getFirst().erasedBeforeNanos)
+                                .toSeconds())
+                        .isBetween(busy ? 95L : 64L, busy ? 100L : 70L);
+            }
+        }
+    }
+
     @Test
     void confirmsARequestOnlyWhileEveryReplicaIsErased() {
         eraser.handleHeartbeatResponse(HeartbeatResponse.newBuilder()
@@ -132,6 +162,7 @@ class NodeEraserTest {
         private final boolean shared;
         long erasedBeforeNanos;
         int erasureCount;
+        long sizeBytes;
 
         Target(String name, boolean shared) {
             this.name = name;
@@ -146,6 +177,11 @@ class NodeEraserTest {
         @Override
         public boolean mayHoldKeys(KeyRange range) {
             return true;
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return sizeBytes;
         }
 
         @Override

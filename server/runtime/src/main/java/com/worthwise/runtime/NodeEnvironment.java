@@ -74,6 +74,8 @@ public interface NodeEnvironment {
         return getBackgroundExecutor();
     }
 
+    BackgroundBudget getBackgroundBudget();
+
     /** Returns the shared loop for timeouts and retry delays. Its tasks must not block. */
     EventLoop getTimer();
 

@@ -52,6 +52,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final MemoryGovernor memoryGovernor;
     private final ReloadableSettings reloadableSettings;
     private final Clock clock = new SystemClock();
+    private final BackgroundBudget backgroundBudget = new BackgroundBudget(clock);
     private final CpuSampler cpuSampler = new CpuSampler(clock);
     private final SecureRandom seedSource = new SecureRandom();
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -140,6 +141,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public MemoryGovernor getMemoryGovernor() {
         return memoryGovernor;
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        return backgroundBudget;
     }
 
     @Override

@@ -26,12 +26,14 @@ import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Serves the requests that are the same for every store: status, copying, verification and split keys. */
 final class MaintenanceHandlers {
     private static final int MAX_RUNNING_REQUEST_COUNT = 256;
+    private static final long MIN_VERIFIED_BYTES_PER_SECOND = 2 << 20;
     private static final Duration SCAN_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(8);
 
@@ -93,7 +95,24 @@ final class MaintenanceHandlers {
         });
     }
 
+    /** The controller asks for the next rows when it has the response, so delaying that paces it. */
     private CompletableFuture<VerifyReplicaResponse> verifyReplica(VerifyReplicaRequest request) {
+        AtomicLong scannedBytes = new AtomicLong();
+        return compareRows(request, scannedBytes).thenCompose(response -> {
+            CompletableFuture<VerifyReplicaResponse> result = new CompletableFuture<>();
+            environment
+                    .getTimer()
+                    .schedule(
+                            environment
+                                    .getBackgroundBudget()
+                                    .chargeStep(scannedBytes.get(), MIN_VERIFIED_BYTES_PER_SECOND),
+                            () -> result.complete(response));
+            return result;
+        });
+    }
+
+    private CompletableFuture<VerifyReplicaResponse> compareRows(
+            VerifyReplicaRequest request, AtomicLong scannedBytes) {
         return startOnLoop(request.getReplicaId(), (replica, result) -> {
             ReadScheduler.requireNotRetired(replica);
             Store store = requireCaughtUp(replica);
@@ -117,11 +136,15 @@ final class MaintenanceHandlers {
                     route.getClient()
                             .callAnyReplica(LogMethods.SCAN_DOCUMENTS, scanRequest, SCAN_ATTEMPT_TIMEOUT, SCAN_TIMEOUT),
                     replica.getLoop(),
-                    scan -> readInBackground(
-                            replica,
-                            view,
-                            () -> new RowVerifier(database, view, store).compareRows(request.getRange(), scan),
-                            result),
+                    scan -> {
+                        // The replica reads about as much as the log has sent.
+                        scannedBytes.set(2L * scan.getSerializedSize());
+                        readInBackground(
+                                replica,
+                                view,
+                                () -> new RowVerifier(database, view, store).compareRows(request.getRange(), scan),
+                                result);
+                    },
                     failure -> {
                         result.completeExceptionally(new RpcException(
                                 RpcStatus.UNAVAILABLE,

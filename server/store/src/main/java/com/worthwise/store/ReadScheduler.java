@@ -358,7 +358,7 @@ final class ReadScheduler implements ReadAdmission {
             // A scan takes long by itself, so only its wait for a thread is a delay.
             long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;
             context.resources().copyBudget().recordRead(delayMillis);
-            context.resources().fileTransfers().getRate().recordRead(delayMillis);
+            context.environment().getBackgroundBudget().recordRead(delayMillis);
             return response;
         }
 

@@ -60,6 +60,11 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     @Override
+    public long getSizeBytes() {
+        return replica.getStatus().getSizeBytes();
+    }
+
+    @Override
     public boolean wasOpenedIncomplete() {
         return replica.wasOpenedIncomplete();
     }

@@ -187,6 +187,7 @@ final class RowCopier {
             parts.add(nextIndex, new Part(response.getNextKey()));
         }
         response.getFollowingKeysList().forEach(key -> parts.add(new Part(key)));
+        context.environment().getBackgroundBudget().chargeBytes(response.getSerializedSize());
         Duration delay = budget.chargeResponse(context.copyThrottle(), response, requestNanos);
         lastProgressMillis = context.getNowMillis() + delay.toMillis();
         loop.schedule(delay, () -> {

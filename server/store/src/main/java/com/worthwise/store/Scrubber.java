@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.time.Duration;
 import java.util.List;
@@ -11,8 +12,10 @@ final class Scrubber {
 
     private final ReplicaDatabase database;
     private final ReplicaLoop loop;
+    private final BackgroundBudget budget;
 
-    Scrubber(ReplicaDatabase database, ReplicaLoop loop) {
+    Scrubber(ReplicaDatabase database, ReplicaLoop loop, BackgroundBudget budget) {
+        this.budget = budget;
         this.database = database;
         this.loop = loop;
     }
@@ -27,7 +30,7 @@ final class Scrubber {
             onCompletion.run();
         } else {
             loop.schedule(
-                    STEP_INTERVAL,
+                    ScrubPass.chargeStep(budget, STEP_INTERVAL),
                     () -> loop.runInBackground(() -> runStep(pass), () -> scheduleStep(pass, onCompletion)));
         }
     }

@@ -141,8 +141,14 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             Settings settings = context.environment().getSettings();
             RandomGenerator random = context.environment().createRandom();
             scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushIfSpaceAllows);
-            scheduleWithJitter(
-                    settings.get(StoreSettings.SCRUB_INTERVAL), random, new Scrubber(database, loop)::startPass);
+            Duration scrubInterval = settings.get(StoreSettings.SCRUB_INTERVAL);
+            Scrubber scrubber =
+                    new Scrubber(database, loop, context.environment().getBackgroundBudget());
+            // The first pass can start at any time of the interval, so frequent restarts do not lower the rate of
+            // passes.
+            loop.schedule(
+                    Duration.ofMillis(random.nextLong(scrubInterval.toMillis() + 1)),
+                    () -> scrubber.startPass(() -> scheduleWithJitter(scrubInterval, random, scrubber::startPass)));
         });
     }
 

@@ -1,5 +1,6 @@
 package com.worthwise.simulator;
 
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
@@ -42,6 +43,7 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     private final List<RuntimeException> defects = new ArrayList<>();
     private final Map<Double, Duration> poolDelaysByCoreShare = new HashMap<>();
     private final long monotonicOffsetNanos;
+    private @Nullable BackgroundBudget backgroundBudget;
     private long wallClockOffsetMillis;
     private boolean running = true;
     private boolean paused;
@@ -124,6 +126,14 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     @Override
     public Settings getSettings() {
         return settings;
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+        if (backgroundBudget == null) {
+            backgroundBudget = new BackgroundBudget(this);
+        }
+        return backgroundBudget;
     }
 
     @Override

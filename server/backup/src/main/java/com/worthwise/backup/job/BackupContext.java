@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.ReplicaGroupClient;
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.runtime.rpc.RpcException;
@@ -80,6 +81,10 @@ public final class BackupContext {
     private static String describeModel(ModelRecord model) {
         return "embedder.model=" + model.getModel() + " embedder.dimensions=" + model.getDimensions()
                 + " embedder.document_prefix=\"" + model.getDocumentPrefix() + "\"";
+    }
+
+    public BackgroundBudget getBackgroundBudget() {
+        return node.environment().getBackgroundBudget();
     }
 
     public Clock getClock() {

@@ -9,12 +9,12 @@ import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.ObjectReference;
-import com.worthwise.runtime.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Uploads one base or increment of a replica. No manifest refers to its objects before all of them are durable. */
 final class ChainExport {
@@ -22,15 +22,16 @@ final class ChainExport {
 
     private final Bucket bucket;
     private final BackupJob.Export request;
-    private final Throttle baseThrottle;
+    private final LongFunction<Duration> basePacer;
     private final List<ObjectReference> objects;
     private long totalBytes;
     private long throughVersion;
 
-    ChainExport(Bucket bucket, BackupJob.Export request, Throttle baseThrottle) {
+    /** {@code basePacer} returns the delay of an upload of that many bytes for a base. */
+    ChainExport(Bucket bucket, BackupJob.Export request, LongFunction<Duration> basePacer) {
         this.bucket = bucket;
         this.request = request;
-        this.baseThrottle = baseThrottle;
+        this.basePacer = basePacer;
         objects = new ArrayList<>(request.getPrevious().getObjectsList());
         totalBytes = request.getPrevious().getTotalBytes();
     }
@@ -77,7 +78,7 @@ final class ChainExport {
 
     private CompletableFuture<Boolean> uploadObject(ByteString object) {
         return bucket.tasks()
-                .waitFor(request.hasPrevious() ? Duration.ZERO : baseThrottle.reserveUnits(object.size()))
+                .waitFor(request.hasPrevious() ? Duration.ZERO : basePacer.apply(object.size()))
                 .thenCompose(_ -> bucket.writeObject(request.getSequence(), object))
                 .thenCompose(written -> {
                     totalBytes += written.getSizeBytes();

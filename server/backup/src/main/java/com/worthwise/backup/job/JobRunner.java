@@ -13,7 +13,9 @@ import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -116,7 +118,7 @@ public final class JobRunner {
         LongConsumer progress = byteCount -> status.setProcessedBytes(status.getProcessedBytes() + byteCount);
         return switch (request.getKindCase()) {
             case EXPORT ->
-                new ChainExport(bucket, request.getExport(), baseThrottle)
+                new ChainExport(bucket, request.getExport(), this::reserveBaseUpload)
                         .exportReplica(getReplica(request))
                         .thenAccept(chain -> chain.ifPresent(status::setChain));
             case LOAD -> ReadJobs.loadChain(bucket, request.getLoad(), getReplica(request), progress);
@@ -143,5 +145,12 @@ public final class JobRunner {
                     "the node does not have the role " + ShardTables.formatRole(request.getRole()));
         }
         return replicas.apply(request.getTargetId());
+    }
+
+    /** A base yields to other work down to a quarter of its rate. */
+    private Duration reserveBaseUpload(long byteCount) {
+        Duration sharedDelay = context.getBackgroundBudget()
+                .chargeStep(byteCount, context.getSettings().baseBytesPerSecond() / 4 + 1);
+        return Collections.max(List.of(sharedDelay, baseThrottle.reserveUnits(byteCount)));
     }
 }

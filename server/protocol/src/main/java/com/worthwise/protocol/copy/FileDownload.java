@@ -151,6 +151,7 @@ final class FileDownload {
                                 environment.getClock().getMonotonicMillis() - sentMillis - response.getSourceMillis();
                         transfers
                                 .getRate()
+                                .getBudget()
                                 .recordQueueing(roundTripMillis
                                         - minRoundTripMillis.accumulateAndGet(roundTripMillis, Math::min));
                     }

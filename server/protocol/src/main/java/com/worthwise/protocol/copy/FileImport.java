@@ -171,7 +171,7 @@ public final class FileImport implements AutoCloseable {
                 .thenAcceptAsync(
                         finished -> {
                             // A busy node does not receive one database while it verifies another.
-                            if (!transfers.getRate().isReduced()) {
+                            if (!transfers.getRate().getBudget().isReduced()) {
                                 nextMayStart.complete(true);
                             }
                             long receivedMillis = clock.getMonotonicMillis();

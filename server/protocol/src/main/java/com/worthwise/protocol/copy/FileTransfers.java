@@ -60,7 +60,9 @@ public final class FileTransfers {
     public FileTransfers(NodeEnvironment environment) {
         this.environment = environment;
         rate = new FileCopyRate(
-                environment.getClock(), environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND));
+                environment.getClock(),
+                environment.getBackgroundBudget(),
+                environment.getSettings().get(ClusterSettings.COPY_BYTES_PER_SECOND));
         receivedBytes = Counter.builder("worthwise.file.copy.received.bytes")
                 .description("Bytes of database files copied from other nodes")
                 .register(environment.getMeterRegistry());
@@ -70,7 +72,7 @@ public final class FileTransfers {
         exporter = new FileExporter(this);
     }
 
-    public FileCopyRate getRate() {
+    FileCopyRate getRate() {
         return rate;
     }
 

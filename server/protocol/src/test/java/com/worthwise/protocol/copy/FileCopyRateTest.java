@@ -2,6 +2,7 @@ package com.worthwise.protocol.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,7 @@ class FileCopyRateTest {
 
     @Test
     void risesUntilReadsAreDelayedOrPacketsQueue() {
-        FileCopyRate rate = new FileCopyRate(clock, 0);
+        FileCopyRate rate = new FileCopyRate(clock, new BackgroundBudget(clock), 0);
 
         assertThat(measureMebibytesPerSecond(rate, 50, 5)).isGreaterThan(250);
         assertThat(measureMebibytesPerSecond(rate, 150, 5)).isBetween(15, 17);
@@ -32,7 +33,7 @@ class FileCopyRateTest {
 
     @Test
     void keepsAConfiguredRate() {
-        FileCopyRate rate = new FileCopyRate(clock, 50 << 20);
+        FileCopyRate rate = new FileCopyRate(clock, new BackgroundBudget(clock), 50 << 20);
 
         assertThat(measureMebibytesPerSecond(rate, 0, 0)).isBetween(49, 51);
         assertThat(measureMebibytesPerSecond(rate, 150, 20)).isBetween(49, 51);
@@ -43,8 +44,8 @@ class FileCopyRateTest {
         int mebibyteCount = 0;
         for (long endMillis = clock.getMonotonicMillis() + 20_000; clock.getMonotonicMillis() < endMillis; ) {
             mebibyteCount += clock.getMonotonicMillis() >= endMillis - 1000 ? 1 : 0;
-            rate.recordRead(readDelayMillis);
-            rate.recordQueueing(queueingMillis);
+            rate.getBudget().recordRead(readDelayMillis);
+            rate.getBudget().recordQueueing(queueingMillis);
             nowNanos += rate.reserveReceiving(1 << 20).toNanos();
         }
         return mebibyteCount;

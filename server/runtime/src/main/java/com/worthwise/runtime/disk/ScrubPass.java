@@ -1,7 +1,10 @@
 package com.worthwise.runtime.disk;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.runtime.BackgroundBudget;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -11,6 +14,10 @@ import java.util.List;
 public final class ScrubPass {
     public static final int STEP_BYTES = 1 << 20;
     public static final int BYTES_PER_SECOND = 4 << 20;
+
+    /** The rate of a pass while other work uses the node's background budget. */
+    private static final int MIN_BYTES_PER_SECOND = 1 << 20;
+
     private static final int MAX_DAMAGED_VALUES_PER_STEP = 16;
     private static final byte[] EMPTY = {};
 
@@ -25,6 +32,11 @@ public final class ScrubPass {
     public ScrubPass(DatabaseReader database, List<Table> tables) {
         this.database = database;
         this.tables = tables;
+    }
+
+    /** Charges one step, and returns the delay of the next, which is at least {@code minDelay}. */
+    public static Duration chargeStep(BackgroundBudget budget, Duration minDelay) {
+        return Collections.max(List.of(minDelay, budget.chargeStep(STEP_BYTES, MIN_BYTES_PER_SECOND)));
     }
 
     public boolean isFinished() {
