@@ -5,6 +5,7 @@ import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.EncodedData;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -23,13 +24,14 @@ public final class DataSkippingEmbedder extends ForwardingEmbedder {
     }
 
     @Override
-    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
         List<ByteString> remainders =
                 texts.stream().map(EncodedData::removeData).toList();
         List<ByteString> inputs =
                 remainders.stream().filter(text -> !text.isEmpty()).toList();
-        CompletableFuture<List<float[]>> result =
-                inputs.isEmpty() ? CompletableFuture.completedFuture(List.of()) : super.embedTexts(inputs);
+        CompletableFuture<List<float[]>> result = inputs.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : super.embedTexts(inputs, traceHeaders);
         return inputs.size() == texts.size()
                 ? result
                 : result.thenApply(vectors -> {

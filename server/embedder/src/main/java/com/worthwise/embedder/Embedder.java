@@ -2,6 +2,7 @@ package com.worthwise.embedder;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** An embedding model. Thread-safe. It neither queues nor retries: the caller bounds its concurrent calls. */
@@ -15,6 +16,11 @@ public interface Embedder {
      *     failure with an {@link EmbeddingException}
      */
     CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts);
+
+    /** The same, with {@code traceHeaders} added to the HTTP request that carries {@code texts}. */
+    default CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
+        return embedTexts(texts);
+    }
 
     /** Returns true if the server is known to truncate {@code text}, so {@link #embedTexts} would refuse it as too long. */
     default boolean exceedsInputLimit(ByteString text) {

@@ -2,6 +2,7 @@ package com.worthwise.embedder;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The base of a decorator: it passes every call to another embedder. */
@@ -13,8 +14,13 @@ public abstract class ForwardingEmbedder implements Embedder {
     }
 
     @Override
-    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
-        return delegate.embedTexts(texts);
+    public final CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+        return embedTexts(texts, Map.of());
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
+        return delegate.embedTexts(texts, traceHeaders);
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -106,7 +107,12 @@ public final class OpenAiEmbedder implements Embedder {
 
     @Override
     public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
-        return embedInputs(texts, List.of()).thenApply(EmbeddingResponse::vectors);
+        return embedTexts(texts, Map.of());
+    }
+
+    @Override
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
+        return embedInputs(texts, List.of(), traceHeaders).thenApply(EmbeddingResponse::vectors);
     }
 
     /** Returns the input that the server gets for {@code text}. */
@@ -119,6 +125,12 @@ public final class OpenAiEmbedder implements Embedder {
      * neither as a success nor as a failure in the metrics.
      */
     public CompletableFuture<EmbeddingResponse> embedInputs(List<ByteString> texts, List<ByteString> checkInputs) {
+        return embedInputs(texts, checkInputs, Map.of());
+    }
+
+    /** The same, with {@code traceHeaders} added to the request. */
+    public CompletableFuture<EmbeddingResponse> embedInputs(
+            List<ByteString> texts, List<ByteString> checkInputs, Map<String, String> traceHeaders) {
         List<ByteString> inputs = new ArrayList<>(texts.size() + checkInputs.size());
         texts.forEach(text -> inputs.add(addPrefix(text)));
         inputs.addAll(checkInputs);
@@ -128,6 +140,7 @@ public final class OpenAiEmbedder implements Embedder {
             throw new IllegalArgumentException("inputCount=" + inputCount + " is outside 1.." + maxBatchInputs);
         }
         HttpHeaders headers = new DefaultHttpHeaders().add("content-type", "application/json");
+        traceHeaders.forEach(headers::add);
         if (!checkInputs.isEmpty()) {
             headers.addInt(CHECK_INPUTS_HEADER, checkInputs.size());
         }

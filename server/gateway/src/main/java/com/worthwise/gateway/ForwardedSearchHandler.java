@@ -2,10 +2,12 @@ package com.worthwise.gateway;
 
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.gateway.search.SearchApi;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.RunSearchRequest;
 import com.worthwise.protocol.message.RunSearchResponse;
+import com.worthwise.protocol.message.SearchDurations;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.runtime.rpc.RpcHandler;
@@ -27,13 +29,21 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
     public CompletableFuture<RunSearchResponse> handleRequest(RunSearchRequest message) {
         FairPool.Lease memory = memoryPool.openLease();
         memory.setAmount(message.getBody().size());
+        ApiRequest request = ApiRequest.ofForwardedBody(
+                message.getWorkspaceId(),
+                message.getBody().toByteArray(),
+                new RequestTrace(message.getRequestId(), message.getTraceparent()));
         return CompletableFuture.completedFuture(message)
-                .thenCompose(_ -> runSearch(message, memory))
+                .thenCompose(_ -> runSearch(message, request, memory))
                 .handle((response, failure) -> {
                     memory.close();
                     RunSearchResponse.Builder result = RunSearchResponse.newBuilder()
                             .setCatchingUp(search.isCatchingUp(message.getWorkspaceId()))
                             .setPartitionEpoch(search.getPartitionEpoch(message.getWorkspaceId()));
+                    SearchDurations durations = request.getTiming().getDurations();
+                    if (durations != null) {
+                        result.setDurations(durations);
+                    }
                     if (failure != null) {
                         ApiException error = ApiException.fromFailure(failure);
                         result.setErrorCode(error.getCode().name()).setErrorDetail(String.valueOf(error.getMessage()));
@@ -44,9 +54,8 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
                 });
     }
 
-    private CompletableFuture<HttpResponse> runSearch(RunSearchRequest message, FairPool.Lease memory) {
-        ApiRequest request = ApiRequest.ofForwardedBody(
-                message.getWorkspaceId(), message.getBody().toByteArray());
+    private CompletableFuture<HttpResponse> runSearch(
+            RunSearchRequest message, ApiRequest request, FairPool.Lease memory) {
         AdmissionPool.Permit permit = readPool.admitRequest(message.getWorkspaceId(), memory);
         request.setAdmission(permit);
         return CompletableFuture.completedFuture(request)

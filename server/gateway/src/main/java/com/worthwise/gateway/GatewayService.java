@@ -7,6 +7,8 @@ import com.worthwise.gateway.console.ConsoleFiles;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RequestTiming;
+import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.metrics.OverloadReporter;
 import com.worthwise.protocol.GatewayMethods;
@@ -24,9 +26,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +52,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final DirectoryCache directory;
     private final RouteTable routes;
     private final FairPool memoryPool;
+    private final SlowRequestLog slowLog;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -63,6 +64,8 @@ public final class GatewayService implements RoleService, HttpHandler {
         this.directory = directory;
         directory.setKeyListener(authenticator::replaceKeys);
         memoryPool = new FairPool(context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS));
+        slowLog = new SlowRequestLog(
+                clock, context.environment().getSettings().get(GatewaySettings.SLOW_REQUEST_THRESHOLD));
         routes = new RouteTable(context, embedder, directory, metrics);
     }
 
@@ -125,7 +128,12 @@ public final class GatewayService implements RoleService, HttpHandler {
         try {
             route = routes.findRoute(head.method(), splitApiPath(head.uri()));
             if (route != null && route.isAudited()) {
-                AuditLog.recordResponse(route, head.uri(), authenticator.authenticateRequest(head.headers()), refusal);
+                AuditLog.recordResponse(
+                        route,
+                        head.uri(),
+                        RequestTrace.parseHeaders(head.headers()),
+                        authenticator.authenticateRequest(head.headers()),
+                        refusal);
             }
         } catch (ApiException _) {
             // It is not a request of the API, or has no valid key.
@@ -195,8 +203,12 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
-            return CompletableFuture.completedFuture(
-                    AuditLog.recordResponse(route, request.uri(), permissions, createErrorResponse(route, e)));
+            return CompletableFuture.completedFuture(AuditLog.recordResponse(
+                    route,
+                    request.uri(),
+                    RequestTrace.parseHeaders(request.headers()),
+                    permissions,
+                    createErrorResponse(route, e)));
         }
     }
 
@@ -207,15 +219,30 @@ public final class GatewayService implements RoleService, HttpHandler {
         Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES ? routes.getBodyExecutor() : Runnable::run;
         // The callback must not keep the body reachable.
         String uri = request.getUri();
+        String requestId = request.getRequestId();
+        String workspaceId = request.findParameter("workspace_id");
+        RequestTrace trace = request.getTrace();
+        RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
                 .handle((result, failure) -> {
                     permit.release();
-                    route.timer().record(clock.getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+                    long durationNanos = clock.getMonotonicNanos() - startNanos;
+                    route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
                             ? confirmTimeline(route, result)
                             : createErrorResponse(route, ApiException.fromFailure(failure));
-                    return AuditLog.recordResponse(route, uri, permissions, response);
+                    String serverTiming = timing.formatHeader(durationNanos);
+                    if (slowLog.isLogged(response.status(), durationNanos)) {
+                        slowLog.recordRequest(new SlowRequestLog.Entry(
+                                route, workspaceId, requestId, trace, response.status(), durationNanos, serverTiming));
+                    }
+                    return AuditLog.recordResponse(
+                            route,
+                            uri,
+                            trace,
+                            permissions,
+                            serverTiming == null ? response : response.withHeader("server-timing", serverTiming));
                 });
     }
 
@@ -229,9 +256,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                 new ApiException(
                         ErrorCode.METHOD_NOT_ALLOWED,
                         "the method must be one of " + allowedMethods + ", but is " + ApiException.quoteInput(method)));
-        Map<String, String> headers = new TreeMap<>(response.headers());
-        headers.put("allow", allowedMethods);
-        return new HttpResponse(response.status(), headers, response.body());
+        return response.withHeader("allow", allowedMethods);
     }
 
     private HttpResponse createErrorResponse(@Nullable Route route, ApiException error) {

@@ -39,6 +39,10 @@ public final class GatewaySettings {
             "gateway.max_in_flight_bytes",
             "1GiB",
             "Heap for the bodies, parsed values, intermediate results and unsent responses of all requests. The workspaces that hold the most get 429.");
+    public static final Setting<Duration> SLOW_REQUEST_THRESHOLD = Setting.ofDuration(
+            "gateway.slow_request_threshold",
+            "1s",
+            "Requests that take at least this long are logged, at most 10 a second, with their workspace and timing but no text.");
 
     public static final List<Setting<?>> ALL = List.of(
             WRITE_LINGER,
@@ -47,6 +51,7 @@ public final class GatewaySettings {
             HEDGE_DELAY,
             MAX_CONCURRENT_WRITES,
             MAX_CONCURRENT_READS,
+            SLOW_REQUEST_THRESHOLD,
             MAX_IN_FLIGHT_BYTES);
 
     private GatewaySettings() {}

@@ -66,13 +66,14 @@ final class RouteTable {
                         metrics,
                         settings.get(GatewaySettings.WRITE_LINGER),
                         settings.get(GatewaySettings.WRITE_TIMEOUT)));
+        LogReader logReader = new LogReader(context);
         search = new SearchApi(
                 context,
                 embedder,
+                logReader::readDocument,
                 metrics,
                 settings.get(GatewaySettings.QUERY_LINGER),
                 settings.get(GatewaySettings.HEDGE_DELAY));
-        LogReader logReader = new LogReader(context);
         addReadRoutes(
                 search,
                 new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
@@ -166,6 +167,7 @@ final class RouteTable {
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
         Group reads = new Group(ApiKey.Scope.READ, readPool);
         reads.addRoute("search", "POST", WORKSPACE + "/search", search::searchWorkspace);
+        reads.addRoute("list_documents", "POST", WORKSPACE + "/list", listings::listMatchingDocuments);
         reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
         reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", listings::listDocuments, "limit", "cursor");
         reads.addRoute(

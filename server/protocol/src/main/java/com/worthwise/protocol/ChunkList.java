@@ -54,6 +54,11 @@ public final class ChunkList {
         return lastIndex < 0 ? 0 : getStartByte(lastIndex) + getLengthBytes(lastIndex);
     }
 
+    /** Returns the size of the text from the start of the chunk at {@code firstIndex} to the end of that at {@code lastIndex}. */
+    public int getRangeBytes(int firstIndex, int lastIndex) {
+        return getStartByte(lastIndex) + getLengthBytes(lastIndex) - getStartByte(firstIndex);
+    }
+
     /** Returns the index of the first chunk with {@code hash}, or -1. */
     public int findChunk(ChunkHash hash) {
         for (int offset = 0; offset < buffer.limit(); offset += ENTRY_BYTES) {

@@ -2,6 +2,7 @@ package com.worthwise.protocol;
 
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.TextDelta;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,33 @@ public final class DocumentText {
         int offset = sourceOffsets[chunkIndex];
         return Objects.requireNonNull(offset < 0 ? literals : basePage)
                 .readRange(offset < 0 ? ~offset : offset, chunks.getLengthBytes(chunkIndex));
+    }
+
+    /** Returns the chunks from {@code firstIndex} through {@code lastIndex}, with the whitespace between them. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here.
+    public byte[] readChunkRange(int firstIndex, int lastIndex) {
+        PageText base = Objects.requireNonNull(basePage);
+        int position = chunks.getStartByte(firstIndex);
+        if (literals == null) {
+            return base.readRange(position, chunks.getRangeBytes(firstIndex, lastIndex));
+        }
+        ByteBuffer text = ByteBuffer.allocate(chunks.getRangeBytes(firstIndex, lastIndex));
+        // The literals are the text without the chunks of the base, so a position in them is lower by the bytes of
+        // those.
+        int copiedBytes = 0;
+        for (int index = 0; index <= lastIndex; index++) {
+            if (sourceOffsets[index] < 0) {
+                continue;
+            }
+            if (index >= firstIndex) {
+                literals.copyRange(position - copiedBytes, chunks.getStartByte(index) - position, text);
+                base.copyRange(sourceOffsets[index], chunks.getLengthBytes(index), text);
+                position = chunks.getStartByte(index) + chunks.getLengthBytes(index);
+            }
+            copiedBytes += chunks.getLengthBytes(index);
+        }
+        literals.copyRange(position - copiedBytes, text.remaining(), text);
+        return text.array();
     }
 
     /** Returns true if the text of every chunk has the hash that the chunk list gives. */

@@ -3,10 +3,14 @@ package com.worthwise.protocol;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
+import com.worthwise.protocol.message.EmbeddingState;
 import com.worthwise.protocol.message.FindSplitKeyRequest;
 import com.worthwise.protocol.message.FindSplitKeyResponse;
 import com.worthwise.protocol.message.GetChunkTextsRequest;
 import com.worthwise.protocol.message.GetChunkTextsResponse;
+import com.worthwise.protocol.message.GetContextsRequest;
+import com.worthwise.protocol.message.GetContextsResponse;
+import com.worthwise.protocol.message.GetEmbeddingStateRequest;
 import com.worthwise.protocol.message.GetMetadataRequest;
 import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.GetStoredDocumentRequest;
@@ -52,6 +56,14 @@ public final class StoreMethods {
     /** Vector store. */
     public static final RpcMethod<SearchVectorsRequest, SearchVectorsResponse> SEARCH_VECTORS = new RpcMethod<>(
             603, "search_vectors", new CopyingParser<>(SearchVectorsRequest.parser()), SearchVectorsResponse.parser());
+
+    /** Text store. */
+    public static final RpcMethod<GetContextsRequest, GetContextsResponse> GET_CONTEXTS = new RpcMethod<>(
+            760, "get_contexts", new CopyingParser<>(GetContextsRequest.parser()), GetContextsResponse.parser());
+
+    /** Vector store. */
+    public static final RpcMethod<GetEmbeddingStateRequest, EmbeddingState> GET_EMBEDDING_STATE =
+            new RpcMethod<>(761, "get_embedding_state", GetEmbeddingStateRequest.parser(), EmbeddingState.parser());
 
     /** Any store. */
     public static final RpcMethod<VerifyReplicaRequest, VerifyReplicaResponse> VERIFY_REPLICA =

@@ -123,6 +123,17 @@ final class VectorStore implements Store, VectorSink {
         return pullServer;
     }
 
+    /** Returns the replica's {@code freshness} with the pending and rejected chunks of one workspace. Thread-safe. */
+    Freshness limitFreshness(ByteString workspaceKey, Freshness freshness) {
+        return pendingSet.readWorkspaceAge(workspaceKey).limitFreshness(freshness).toBuilder()
+                .setRejectedChunkCount(retryQueue.getRejectedCount(workspaceKey))
+                .build();
+    }
+
+    DatabaseReader getDatabaseReader() {
+        return replica.getDatabase();
+    }
+
     /** Thread-safe, and it never blocks. */
     PendingAge getPendingAgeBound(ByteString workspaceKey) {
         return pendingSet.getWorkspaceAgeBound(workspaceKey);
@@ -149,10 +160,8 @@ final class VectorStore implements Store, VectorSink {
     /** Thread-safe. {@code freshness} must have been read before the call. Only the result reads vectors from the disk. */
     Supplier<SearchVectorsResponse> startSearch(
             SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
-        SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder()
-                .setFreshness(
-                        pendingSet.readWorkspaceAge(request.getWorkspaceKey()).limitFreshness(freshness).toBuilder()
-                                .setRejectedChunkCount(retryQueue.getRejectedCount(request.getWorkspaceKey())));
+        SearchVectorsResponse.Builder response =
+                SearchVectorsResponse.newBuilder().setFreshness(limitFreshness(request.getWorkspaceKey(), freshness));
         if (request.getMaxRejectedDocumentCount() > 0) {
             response.addAllRejectedDocuments(RetryQueue.listRejectedDocuments(
                     replica.getDatabase(), request.getWorkspaceKey(), request.getMaxRejectedDocumentCount()));

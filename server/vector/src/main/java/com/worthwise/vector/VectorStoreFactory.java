@@ -233,6 +233,10 @@ public final class VectorStoreFactory implements StoreFactory {
             validateSearch(request);
             return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));
         });
+        transport.registerHandler(
+                StoreMethods.GET_EMBEDDING_STATE,
+                request -> admission.submitRead(
+                        VectorStore.class, request.getTarget(), new EmbeddingStateRead(request.getDocumentKey())));
         transport.registerHandler(PullServer.PULL_VECTORS, this::handlePull);
         transport.registerHandler(
                 PullBatcher.PULL_BATCH, batch -> embedding.pullBatcher().handleBatch(batch, this::handlePull));

@@ -12,6 +12,7 @@ import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -128,23 +129,23 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     }
 
     @Override
-    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
         String cause = decidedByName ? verifier.findSettingMismatch() : verifier.findMismatch();
         if (cause != null) {
             return CompletableFuture.failedFuture(createMismatchFailure(cause));
         }
         boolean hasRecord = registry.findRecord() != null;
         if (!hasRecord && !embedsDocuments) {
-            return client.embedTexts(texts);
+            return client.embedTexts(texts, traceHeaders);
         }
         if (requiresCombinedRequest()) {
-            return sendCombinedRequest(texts);
+            return sendCombinedRequest(texts, traceHeaders);
         }
         boolean checkDue =
                 embedsDocuments || getNowMillis() >= uncheckedUntilMillis || getNowMillis() < probationEndMillis;
         return checkDue && hasRecord && mode == ReferenceMode.COMBINED && texts.size() < client.getMaxBatchInputs()
-                ? embedWithReference(texts)
-                : embedThenCheck(texts, checkDue);
+                ? embedWithReference(texts, traceHeaders)
+                : embedThenCheck(texts, traceHeaders, checkDue);
     }
 
     @Override
@@ -162,8 +163,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         return combinedRequestAccepted && getNowMillis() < probationEndMillis;
     }
 
-    private CompletableFuture<List<float[]>> sendCombinedRequest(List<ByteString> texts) {
-        return client.embedInputs(texts, List.of(REFERENCE_TEXT)).thenApply(this::acceptCombinedResponse);
+    private CompletableFuture<List<float[]>> sendCombinedRequest(
+            List<ByteString> texts, Map<String, String> traceHeaders) {
+        return client.embedInputs(texts, List.of(REFERENCE_TEXT), traceHeaders).thenApply(this::acceptCombinedResponse);
     }
 
     private List<float[]> acceptCombinedResponse(EmbeddingResponse response) {
@@ -172,8 +174,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         return releaseVectors(response.vectors().subList(0, response.vectors().size() - 1));
     }
 
-    private CompletableFuture<List<float[]>> embedWithReference(List<ByteString> texts) {
-        return client.embedInputs(texts, List.of(REFERENCE_TEXT))
+    private CompletableFuture<List<float[]>> embedWithReference(
+            List<ByteString> texts, Map<String, String> traceHeaders) {
+        return client.embedInputs(texts, List.of(REFERENCE_TEXT), traceHeaders)
                 .handle((response, failure) -> {
                     if (failure == null) {
                         return CompletableFuture.completedFuture(acceptCombinedResponse(response));
@@ -186,28 +189,30 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
                                     && failure instanceof EmbeddingException exception
                                     && exception.getKind().dependsOnInput()
                                     && exception.getRetryDelay() == null
-                            ? embedThenCheck(texts, true)
+                            ? embedThenCheck(texts, traceHeaders, true)
                             : CompletableFuture.<List<float[]>>failedFuture(failure);
                 })
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<List<float[]>> embedThenCheck(List<ByteString> texts, boolean checkDue) {
-        return client.embedInputs(texts, List.of())
+    private CompletableFuture<List<float[]>> embedThenCheck(
+            List<ByteString> texts, Map<String, String> traceHeaders, boolean checkDue) {
+        return client.embedInputs(texts, List.of(), traceHeaders)
                 .thenCompose(response -> checkDue || !verifier.isVerifiedName(response.model())
-                        ? checkAfterCall(response.model()).thenCompose(_ -> releaseAfterSeparateCheck(texts, response))
+                        ? checkAfterCall(response.model())
+                                .thenCompose(_ -> releaseAfterSeparateCheck(texts, traceHeaders, response))
                         : CompletableFuture.completedFuture(releaseVectors(response.vectors())));
     }
 
     /** Discards {@code response} if there is evidence that another server has answered the check. */
     private CompletableFuture<List<float[]>> releaseAfterSeparateCheck(
-            List<ByteString> texts, EmbeddingResponse response) {
+            List<ByteString> texts, Map<String, String> traceHeaders, EmbeddingResponse response) {
         List<float[]> vectors = releaseVectors(response.vectors());
         if (!requiresCombinedRequest() && (mode == ReferenceMode.REFUSED || verifier.isKnownName(response.model()))) {
             return CompletableFuture.completedFuture(vectors);
         }
         return combinedRequestAccepted
-                ? sendCombinedRequest(texts)
+                ? sendCombinedRequest(texts, traceHeaders)
                 : CompletableFuture.failedFuture(new EmbeddingException(
                         EmbeddingException.Kind.RETRYABLE,
                         "the model check reached another server than the one with servedModel=\"" + response.model()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.ForwardingEmbedder;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,11 +23,11 @@ public final class TruncationCheckingEmbedder extends ForwardingEmbedder {
     }
 
     @Override
-    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts) {
+    public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
         if (texts.stream().anyMatch(this::exceedsInputLimit)) {
             return createLengthFailure();
         }
-        return super.embedTexts(texts)
+        return super.embedTexts(texts, traceHeaders)
                 .thenCompose(vectors -> CompletableFuture.allOf(
                                 tokenLimit.measureFor(texts), byteLimit.measureFor(texts))
                         .thenCompose(_ -> texts.stream().anyMatch(this::exceedsInputLimit)

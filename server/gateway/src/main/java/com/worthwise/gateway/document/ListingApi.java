@@ -8,16 +8,21 @@ import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.FilterParser;
+import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.routing.NodeContext;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -40,6 +45,9 @@ public final class ListingApi {
     /** Bounds the work for one response, if most rows are tombstones or most partitions are empty. */
     private static final int MAX_READS_PER_RESPONSE = 64;
 
+    /** A listing of documents starts no further read after this time, and returns a short page. */
+    private static final long MAX_SCAN_MILLIS = 1000;
+
     /** A key with two IDs of the maximum length, and one of them as JSON. */
     private static final long MAX_ENTRY_BYTES = 1024;
     /** The log returns 1 MiB of records and one more, of any size. */
@@ -51,17 +59,20 @@ public final class ListingApi {
 
     private final PartitionReader reader;
     private final LogReader logReader;
+    private final Clock clock;
     private final Executor workerExecutor;
 
     public ListingApi(NodeContext context, LogReader logReader, Executor workerExecutor) {
         reader = new PartitionReader(context);
         this.logReader = logReader;
+        clock = context.environment().getClock();
         this.workerExecutor = workerExecutor;
     }
 
     public CompletableFuture<HttpResponse> listWorkspaces(ApiRequest request, Permissions permissions) {
         request.requireEmptyBody();
-        ByteString startKey = parseCursor(request, WORKSPACE_CURSOR_PREFIX).substring(WORKSPACE_CURSOR_PREFIX.size());
+        ByteString startKey = parseCursor(request.findParameter("cursor"), WORKSPACE_CURSOR_PREFIX)
+                .substring(WORKSPACE_CURSOR_PREFIX.size());
         if (!Keys.isWorkspaceBoundary(startKey)) {
             throw createCursorError();
         }
@@ -71,7 +82,32 @@ public final class ListingApi {
     }
 
     public CompletableFuture<HttpResponse> listDocuments(ApiRequest request) {
-        return scanDocuments(parseDocumentListing(request), new ArrayList<>(), MAX_READS_PER_RESPONSE);
+        return scanDocuments(parseDocumentListing(request), MAX_READS_PER_RESPONSE);
+    }
+
+    /** {@code POST W/list}. The log evaluates the filter, so a page is as current as one of {@link #listDocuments}. */
+    public CompletableFuture<HttpResponse> listMatchingDocuments(ApiRequest request) {
+        ByteString workspaceKey = request.createWorkspaceKey();
+        DocumentFilter.Builder filter = DocumentFilter.newBuilder();
+        ListDocumentsRequest.Builder listing = ListDocumentsRequest.newBuilder()
+                .setWorkspaceKey(workspaceKey)
+                .setAfterKey(workspaceKey)
+                .setLimit(DEFAULT_LIMIT);
+        request.parseBody((input, name) -> {
+            switch (name) {
+                case "filter" -> FilterParser.readFilter(input, filter);
+                case "limit" -> listing.setLimit((int) input.readInteger(name, 1, MAX_LIMIT));
+                case "cursor" -> listing.setAfterKey(parseCursor(input.readString(name), workspaceKey));
+                default -> throw JsonInput.createUnknownFieldError(name);
+            }
+        });
+        listing.setFilter(filter);
+        request.getAdmission()
+                .reserveBytes(MAX_ENTRY_BYTES * listing.getLimit() + HeapSizes.estimateBytes(listing.getFilter()) / 2);
+        // Each read sends the filter again.
+        int maxReadCount = Math.clamp(
+                EXPECTED_LISTING_BYTES / (1 + listing.getFilter().getSerializedSize()), 1, MAX_READS_PER_RESPONSE);
+        return scanDocuments(listing.build(), maxReadCount);
     }
 
     public CompletableFuture<HttpResponse> listRecords(ApiRequest request) {
@@ -150,18 +186,28 @@ public final class ListingApi {
                         .build());
     }
 
+    private CompletableFuture<HttpResponse> scanDocuments(ListDocumentsRequest request, int maxReadCount) {
+        return scanDocuments(request, new ArrayList<>(), maxReadCount, clock.getMonotonicMillis() + MAX_SCAN_MILLIS);
+    }
+
     private CompletableFuture<HttpResponse> scanDocuments(
-            ListDocumentsRequest request, List<ListDocumentsResponse.Entry> entries, int remainingReadCount) {
+            ListDocumentsRequest request,
+            List<ListDocumentsResponse.Entry> entries,
+            int remainingReadCount,
+            long stopMillis) {
         return readListing(LogMethods.LIST_DOCUMENTS, request).thenCompose(response -> {
             ReadApi.requireLive(response.getWorkspace());
             entries.addAll(response.getEntriesList());
             int missingCount = request.getLimit() - response.getEntriesCount();
-            if (response.hasNextAfterKey() && missingCount > 0 && remainingReadCount > 1) {
+            if (response.hasNextAfterKey()
+                    && missingCount > 0
+                    && remainingReadCount > 1
+                    && clock.getMonotonicMillis() < stopMillis) {
                 ListDocumentsRequest next = request.toBuilder()
                         .setAfterKey(response.getNextAfterKey())
                         .setLimit(missingCount)
                         .build();
-                return scanDocuments(next, entries, remainingReadCount - 1);
+                return scanDocuments(next, entries, remainingReadCount - 1, stopMillis);
             }
             return CompletableFuture.completedFuture(createResponse(
                     null,
@@ -190,7 +236,7 @@ public final class ListingApi {
         return ListDocumentsRequest.newBuilder()
                 .setWorkspaceKey(workspaceKey)
                 .setLimit(reserveEntries(request))
-                .setAfterKey(parseCursor(request, workspaceKey))
+                .setAfterKey(parseCursor(request.findParameter("cursor"), workspaceKey))
                 .build();
     }
 
@@ -203,8 +249,7 @@ public final class ListingApi {
     }
 
     /** Returns the decoded cursor, which must start with {@code prefix}, or {@code prefix} without a cursor. */
-    private static ByteString parseCursor(ApiRequest request, ByteString prefix) {
-        String cursor = request.findParameter("cursor");
+    private static ByteString parseCursor(@Nullable String cursor, ByteString prefix) {
         ByteString key;
         try {
             key = cursor == null

@@ -2,10 +2,14 @@ package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.partition.PartitionReader;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.GetDocumentRequest;
+import com.worthwise.protocol.message.GetDocumentResponse;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * excess waits here, where it delays no other workspace and can be refused before any work is done.
  */
 public final class LogReader {
+    private static final int TYPICAL_DOCUMENT_BYTES = 32 << 10;
     private static final int SLOT_COUNT = 4;
     private static final long SLOT_BYTES = 1 << 20;
     /** Longer than an election. */
@@ -46,6 +51,28 @@ public final class LogReader {
     public LogReader(NodeContext context) {
         reader = new PartitionReader(context);
         timer = context.environment().getTimer();
+    }
+
+    /** Reads the document with {@code key} linearizably, and charges it to {@code admission}. */
+    public CompletableFuture<GetDocumentResponse> readDocument(ByteString key, Admission admission) {
+        return readDocument(key, admission, TYPICAL_DOCUMENT_BYTES);
+    }
+
+    /** Reserves the memory before the document arrives, and asks again if the document is larger. */
+    private CompletableFuture<GetDocumentResponse> readDocument(ByteString key, Admission admission, long maxBytes) {
+        admission.reserveBytes(maxBytes);
+        return readFromLeader(
+                        key,
+                        LogMethods.GET_DOCUMENT,
+                        maxBytes,
+                        route -> GetDocumentRequest.newBuilder()
+                                .setPartitionId(route.getPartitionId())
+                                .setDocumentKey(key)
+                                .setMaxBytes(maxBytes)
+                                .build())
+                .thenCompose(response -> response.getRequiredBytes() == 0
+                        ? CompletableFuture.completedFuture(response)
+                        : readDocument(key, admission, response.getRequiredBytes() * 5 / 4));
     }
 
     /** Reads at the leader of {@code key}. A response of {@code expectedBytes} takes a slot for each MiB. */

@@ -14,9 +14,7 @@ import com.worthwise.gateway.search.FreshnessReport;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
-import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;
 import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.WorkspaceState;
@@ -29,7 +27,6 @@ import java.util.concurrent.Executor;
 
 /** The linearizable reads of documents and workspaces. */
 public final class ReadApi {
-    private static final int TYPICAL_DOCUMENT_BYTES = 32 << 10;
     private static final int MAX_INLINE_RESPONSE_BYTES = 128 << 10;
 
     private final PartitionReader reader;
@@ -49,7 +46,7 @@ public final class ReadApi {
         ByteString key = request.createDocumentKey();
         String documentId = request.getPathParameter("document_id");
         Admission admission = request.getAdmission();
-        return readDocument(key, admission, TYPICAL_DOCUMENT_BYTES).thenCompose(response -> {
+        return logReader.readDocument(key, admission).thenCompose(response -> {
             requireNotDeleted(response.getWorkspace());
             if (response.getLost()) {
                 throw createDamagedException(key);
@@ -99,24 +96,6 @@ public final class ReadApi {
             }
             json.writeEndArray();
         });
-    }
-
-    /** Reserves the memory before the document arrives, and asks again if the document is larger. */
-    private CompletableFuture<GetDocumentResponse> readDocument(ByteString key, Admission admission, long maxBytes) {
-        admission.reserveBytes(maxBytes);
-        return logReader
-                .readFromLeader(
-                        key,
-                        LogMethods.GET_DOCUMENT,
-                        maxBytes,
-                        route -> GetDocumentRequest.newBuilder()
-                                .setPartitionId(route.getPartitionId())
-                                .setDocumentKey(key)
-                                .setMaxBytes(maxBytes)
-                                .build())
-                .thenCompose(response -> response.getRequiredBytes() == 0
-                        ? CompletableFuture.completedFuture(response)
-                        : readDocument(key, admission, response.getRequiredBytes() * 5 / 4));
     }
 
     /** The response holds the text twice: whole and in chunks. */

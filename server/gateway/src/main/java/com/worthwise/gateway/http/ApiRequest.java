@@ -31,6 +31,8 @@ public final class ApiRequest {
 
     private final HttpRequest request;
     private final Map<String, String> parameters = new HashMap<>();
+    private final RequestTiming timing = new RequestTiming();
+    private RequestTrace trace;
     private @Nullable Admission admission;
 
     /**
@@ -39,6 +41,7 @@ public final class ApiRequest {
      */
     public ApiRequest(HttpRequest request, Map<String, String> encodedPathParameters, List<String> acceptedInputs) {
         this.request = request;
+        trace = RequestTrace.parseHeaders(request.headers());
         encodedPathParameters.forEach((name, encoded) ->
                 parameters.put(name, Identifiers.requireValid(decodeComponent(encoded, name), name)));
         for (AsciiString header : CONDITIONAL_HEADERS) {
@@ -53,10 +56,11 @@ public final class ApiRequest {
     }
 
     /** Returns the request for a {@code body} whose path and headers another gateway has checked. */
-    public static ApiRequest ofForwardedBody(String workspaceId, byte[] body) {
+    public static ApiRequest ofForwardedBody(String workspaceId, byte[] body, RequestTrace trace) {
         ApiRequest request =
                 new ApiRequest(new HttpRequest("POST", "", EmptyHttpHeaders.INSTANCE, body), Map.of(), List.of());
         request.parameters.put("workspace_id", workspaceId);
+        request.trace = trace;
         return request;
     }
 
@@ -66,6 +70,19 @@ public final class ApiRequest {
 
     public Admission getAdmission() {
         return Objects.requireNonNull(admission, "admission");
+    }
+
+    /** Returns the ID in the response: the caller's, or one that the server has generated. */
+    public String getRequestId() {
+        return request.requestId().isEmpty() ? trace.requestId() : request.requestId();
+    }
+
+    public RequestTrace getTrace() {
+        return trace;
+    }
+
+    public RequestTiming getTiming() {
+        return timing;
     }
 
     public String getUri() {

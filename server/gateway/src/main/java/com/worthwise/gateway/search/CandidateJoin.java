@@ -56,6 +56,7 @@ final class CandidateJoin {
     private final SearchContext context;
     private final DocumentFilter filter;
     private final SearchMemory memory;
+    private final PhaseTimer timer;
     private final long deadlineMillis;
     private final boolean hasSeveralShards;
     private final Map<ByteString, DocumentState> documentsByKey = new HashMap<>();
@@ -118,7 +119,8 @@ final class CandidateJoin {
         }
     }
 
-    CandidateJoin(ShardPlan plan, DocumentFilter filter, SearchMemory memory, long deadlineMillis) {
+    CandidateJoin(ShardPlan plan, DocumentFilter filter, SearchMemory memory, PhaseTimer timer, long deadlineMillis) {
+        this.timer = timer;
         this.memory = memory;
         this.plan = plan;
         this.filter = filter;
@@ -189,8 +191,10 @@ final class CandidateJoin {
 
     private CompletableFuture<?> checkVersions(List<DocumentState> documents) {
         if (documents.isEmpty() && latestCheck != null) {
+            timer.startPhase(PhaseTimer.Phase.JOIN);
             return CompletableFuture.completedFuture(null);
         }
+        timer.startPhase(PhaseTimer.Phase.CHECK);
         long sentMillis = context.getNowMillis();
         return context.partitionReader()
                 .checkVersions(
@@ -202,6 +206,7 @@ final class CandidateJoin {
                         context.confirmation(),
                         Math.max(MIN_READ_MILLIS, deadlineMillis - sentMillis))
                 .thenAccept(check -> {
+                    timer.startPhase(PhaseTimer.Phase.JOIN);
                     latestCheck = check;
                     // The leader read its log time after the last attempt was sent, so this overstates the time since.
                     latestCheckMillis = Math.max(sentMillis, context.getNowMillis() - MAX_CHECK_AGE_MILLIS);

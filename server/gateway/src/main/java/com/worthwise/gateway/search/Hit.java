@@ -7,13 +7,25 @@ import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.ChunkContext;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.DocumentMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** A candidate that passed every check, with the metadata row that is pinned for its document. */
-record Hit(Candidate candidate, DocumentMetadata row, ChunkList chunks, int chunkIndex, ByteString text) {
+record Hit(
+        Candidate candidate,
+        DocumentMetadata row,
+        ChunkList chunks,
+        int chunkIndex,
+        ByteString text,
+        @Nullable ChunkContext context) {
+    Hit(Candidate candidate, DocumentMetadata row, ChunkList chunks, int chunkIndex, ByteString text) {
+        this(candidate, row, chunks, chunkIndex, text, null);
+    }
+
     DocumentHeader parseHeader() {
         try {
             return DocumentHeader.parseFrom(row.getTitleAndAttributes());
@@ -35,6 +47,12 @@ record Hit(Candidate candidate, DocumentMetadata row, ChunkList chunks, int chun
         JsonOutput.writeTextField(json, "title", header.getTitleBytes());
         json.writeNumberField("start_byte", hit.chunks.getStartByte(hit.chunkIndex));
         JsonOutput.writeTextField(json, "text", hit.text);
+        if (hit.context != null) {
+            json.writeObjectFieldStart("context");
+            json.writeNumberField("start_byte", hit.context.getStartByte());
+            JsonOutput.writeTextField(json, "text", hit.context.getText());
+            json.writeEndObject();
+        }
         AttributeJson.writeAttributesField(json, header.getAttributesList());
         json.writeNumberField("score", Math.clamp(hit.candidate.getScore(), -1f, 1f));
     }

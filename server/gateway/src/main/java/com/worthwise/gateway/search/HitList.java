@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The hits of one search, with at most {@code max_hits_per_document} of each document. */
 final class HitList {
@@ -35,6 +37,19 @@ final class HitList {
         if (!isDocumentFull(documentKey)) {
             hitCountsByDocument.merge(documentKey, 1, Integer::sum);
             hits.add(hit);
+        }
+    }
+
+    /** Replaces each hit with the result of {@code mapper}, and removes it if that is null. */
+    void replaceHits(Function<Hit, @Nullable Hit> mapper) {
+        List<Hit> previousHits = List.copyOf(hits);
+        hits.clear();
+        hitCountsByDocument.clear();
+        for (Hit previous : previousHits) {
+            Hit hit = mapper.apply(previous);
+            if (hit != null) {
+                addHit(hit);
+            }
         }
     }
 

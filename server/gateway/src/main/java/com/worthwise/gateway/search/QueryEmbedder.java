@@ -6,6 +6,7 @@ import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.Excerpts;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -50,6 +52,7 @@ final class QueryEmbedder {
 
     private static final class Query {
         final ByteString text;
+        final RequestTrace trace;
         final CompletableFuture<float[]> vector = new CompletableFuture<>();
         int requiredRoundCount;
         int round = 1;
@@ -58,7 +61,8 @@ final class QueryEmbedder {
         long retryDelayMillis;
         volatile String lastError = "no response";
 
-        Query(ByteString text) {
+        Query(ByteString text, RequestTrace trace) {
+            this.trace = trace;
             this.text = text;
         }
 
@@ -87,8 +91,8 @@ final class QueryEmbedder {
         trigger = new LingerPolicy(environment.getTimer(), environment.getClock(), linger, this::flushQueue);
     }
 
-    CompletableFuture<float[]> embedQuery(ByteString text, long deadlineMillis) {
-        Query query = new Query(text);
+    CompletableFuture<float[]> embedQuery(ByteString text, RequestTrace trace, long deadlineMillis) {
+        Query query = new Query(text, trace);
         checkTimer.scheduleCheck(query.vector, deadlineMillis, () -> {
             Duration timeout = Duration.ofMillis(Math.max(0, deadlineMillis - clock.getMonotonicMillis()));
             Futures.failAfterTimeout(query.vector, timer, timeout, query::createError);
@@ -146,19 +150,30 @@ final class QueryEmbedder {
     }
 
     private void sendBatch(List<Query> batch) {
-        embedder.embedTexts(batch.stream().map(Query::getNextInput).toList()).whenComplete((vectors, failure) -> {
-            synchronized (this) {
-                runningCallCount--;
+        embedder.embedTexts(batch.stream().map(Query::getNextInput).toList(), createTraceHeaders(batch))
+                .whenComplete((vectors, failure) -> {
+                    synchronized (this) {
+                        runningCallCount--;
+                    }
+                    for (int index = 0; index < batch.size(); index++) {
+                        if (failure == null) {
+                            handleVector(batch.get(index), vectors.get(index));
+                        } else {
+                            handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
+                        }
+                    }
+                    requestFlush();
+                });
+    }
+
+    private static Map<String, String> createTraceHeaders(List<Query> batch) {
+        for (Query query : batch) {
+            if (!query.trace.equals(RequestTrace.NONE)) {
+                return RequestTrace.mergeHeaders(
+                        batch.stream().map(member -> member.trace).toList());
             }
-            for (int index = 0; index < batch.size(); index++) {
-                if (failure == null) {
-                    handleVector(batch.get(index), vectors.get(index));
-                } else {
-                    handleFailure(batch.get(index), batch.size() == 1, Futures.unwrapFailure(failure));
-                }
-            }
-            requestFlush();
-        });
+        }
+        return Map.of();
     }
 
     private void handleVector(Query query, float[] vector) {

@@ -45,6 +45,7 @@ public final class SearchApi {
     private final SearchContext context;
     private final SearchForwarder forwarder;
     private final QueryEmbedder queryEmbedder;
+    private final DocumentExplainer explainer;
     private final SearchThrottle throttle = new SearchThrottle();
     private final int dimensions;
     private final String model;
@@ -52,7 +53,12 @@ public final class SearchApi {
     private volatile boolean analyzerLoaded;
 
     public SearchApi(
-            NodeContext node, Embedder embedder, GatewayMetrics metrics, Duration queryLinger, Duration hedgeDelay) {
+            NodeContext node,
+            Embedder embedder,
+            DocumentExplainer.LogSource logSource,
+            GatewayMetrics metrics,
+            Duration queryLinger,
+            Duration hedgeDelay) {
         NodeEnvironment environment = node.environment();
         ReplicaSelector selector = new ReplicaSelector(environment.getClock(), node.router()::isNearby);
         CheckTimer checkTimer = new CheckTimer(environment, hedgeDelay);
@@ -70,6 +76,7 @@ public final class SearchApi {
                 ReadConfirmation.getDefaultInstance());
         forwarder = new SearchForwarder(context, queryLinger);
         queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger, checkTimer);
+        explainer = new DocumentExplainer(context, logSource);
         dimensions = embedder.getDimensions();
         model = embedder.getModel();
     }
@@ -123,7 +130,7 @@ public final class SearchApi {
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
         admission.reserveBytes(HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * dimensions);
-        if (query.getTopK() > MAX_INLINE_HIT_COUNT) {
+        if (query.getTopK() > MAX_INLINE_HIT_COUNT && query.countContextChunks() == 0) {
             // Otherwise concurrent searches each get a part of their memory, and most are refused after their reads.
             query.getAdmission()
                     .ensureReservation(context.history()
@@ -132,21 +139,33 @@ public final class SearchApi {
                                     context.getNowMillis()));
         }
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
+        query.startTimer(context.environment().getClock());
         return prepareRanking(query, workspaceKey, deadlineMillis)
-                .thenCompose(createRanking ->
-                        executeAndRecordSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis))
+                .thenCompose(createRanking -> {
+                    query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
+                    return query.getExplainedKey() == null
+                            ? executeAndRecordSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis)
+                            : explainer.explainSearch(
+                                    query,
+                                    deadlineMillis,
+                                    () -> executeAndRecordSearch(
+                                            searchContext, query, workspaceKey, createRanking, deadlineMillis));
+                })
                 .whenComplete((_, _) -> throttle.releaseSearch())
-                .thenCompose(result -> createResponse(result, query.getAdmission())
-                        .thenApply(response -> {
-                            if (query.getTopK() > MAX_INLINE_HIT_COUNT && !result.partial()) {
-                                context.history()
-                                        .recordMemory(
-                                                new SearchHistory.SearchKind(workspaceKey, query.getTopK()),
-                                                query.getAdmission().getUsedBytes(),
-                                                context.getNowMillis());
-                            }
-                            return response;
-                        }));
+                .thenCompose(result -> createResponse(result, query).thenApply(response -> {
+                    if (query.getTopK() > MAX_INLINE_HIT_COUNT
+                            && query.countContextChunks() == 0
+                            && !result.partial()) {
+                        context.history()
+                                .recordMemory(
+                                        new SearchHistory.SearchKind(workspaceKey, query.getTopK()),
+                                        query.getAdmission().getUsedBytes(),
+                                        context.getNowMillis());
+                    }
+                    return response;
+                }))
+                .whenComplete((_, _) ->
+                        request.getTiming().setDurations(query.getTimer().readDurations()));
     }
 
     private CompletableFuture<SearchResult> executeAndRecordSearch(
@@ -265,7 +284,7 @@ public final class SearchApi {
         float[] vector = query.getVector();
         return vector != null
                 ? CompletableFuture.completedFuture(vector)
-                : queryEmbedder.embedQuery(Objects.requireNonNull(query.getText()), deadlineMillis);
+                : queryEmbedder.embedQuery(Objects.requireNonNull(query.getText()), query.getTrace(), deadlineMillis);
     }
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */
@@ -291,6 +310,7 @@ public final class SearchApi {
                     if (remainingMillis <= 0) {
                         throw createNotSearchableError(query, result);
                     }
+                    query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
                     Duration delay = Duration.ofMillis(Math.min(remainingMillis, MIN_VERSION_POLL_INTERVAL.toMillis()));
                     return Futures.createDelay(context.environment().getTimer(), delay)
                             .thenCompose(_ -> executeSearch(
@@ -298,12 +318,13 @@ public final class SearchApi {
                 });
     }
 
-    private CompletableFuture<HttpResponse> createResponse(SearchResult result, Admission admission) {
+    private CompletableFuture<HttpResponse> createResponse(SearchResult result, SearchQuery query) {
+        Admission admission = query.getAdmission();
         context.metrics().recordSearchLag(result.freshness().lagMillis());
         if (result.partial()) {
             context.metrics().countEvent(GatewayMetrics.Event.PARTIAL_SEARCH);
         }
-        return result.hits().size() <= MAX_INLINE_HIT_COUNT
+        return result.hits().size() * (1 + query.countContextChunks() / 2) <= MAX_INLINE_HIT_COUNT
                 ? CompletableFuture.completedFuture(result.toResponse(admission))
                 : CompletableFuture.supplyAsync(
                         () -> result.toResponse(admission),

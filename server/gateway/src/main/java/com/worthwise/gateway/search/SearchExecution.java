@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One search on one plan: start the ranking, join the best candidates, and refill until there are {@code top_k}
@@ -30,6 +31,7 @@ final class SearchExecution {
     private final long deadlineMillis;
     private final CandidateJoin join;
     private final HitList hitList;
+    private final @Nullable ContextReader contextReader;
     private int joinCount;
     /** The rounds in which the join dropped a candidate. */
     private int droppingJoinCount;
@@ -40,12 +42,14 @@ final class SearchExecution {
         this.ranking = ranking;
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
-        join = new CandidateJoin(plan, query.buildFilter(), query.getMemory(), deadlineMillis);
+        join = new CandidateJoin(plan, query.buildFilter(), query.getMemory(), query.getTimer(), deadlineMillis);
+        contextReader = query.countContextChunks() == 0 ? null : new ContextReader(plan, query, deadlineMillis);
         hitList = new HitList(query.getMaxHitsPerDocument());
     }
 
     CompletableFuture<SearchResult> start() {
         query.getMemory().startExecution();
+        query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
         int count =
                 query.getTopK() * CHUNKS_PER_DOCUMENT / Math.min(CHUNKS_PER_DOCUMENT, query.getMaxHitsPerDocument());
         return ranking.start(count).thenCompose(_ -> continueSearch());
@@ -58,7 +62,13 @@ final class SearchExecution {
                 return CompletableFuture.failedFuture(ShardPlan.createMovedFailure());
             }
             if (missingCount <= 0 || ranking.isExhausted() || getRemainingMillis() <= 0 || isWorkspaceAbsent()) {
-                return CompletableFuture.completedFuture(createResult());
+                return contextReader == null
+                        ? CompletableFuture.completedFuture(createResult())
+                        : contextReader
+                                .addContexts(hitList)
+                                .thenCompose(needsRefill -> needsRefill
+                                        ? continueSearch()
+                                        : CompletableFuture.completedFuture(createResult()));
             }
         }
         // Drops are rare, so the first round reads no spare text. Later rounds double, to cross a long run of them.
@@ -67,6 +77,7 @@ final class SearchExecution {
         List<Candidate> candidates =
                 takeCandidates(Math.min(MAX_JOIN_CANDIDATE_COUNT, missingCount << Math.min(doublingCount, 10)));
         if (candidates.isEmpty() && join.hasCheckedVersions()) {
+            query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
             ranking.skipDocuments(hitList.listFullDocuments());
             return ranking.isExhausted() ? continueSearch() : ranking.refill().thenCompose(_ -> continueSearch());
         }
@@ -149,6 +160,9 @@ final class SearchExecution {
         }
         long logTimeMillis = join.estimateLogTimeMillis();
         List<Freshness> limits = new ArrayList<>(join.getFreshnessLimits());
+        if (contextReader != null) {
+            limits.addAll(contextReader.getFreshnessLimits());
+        }
         // A candidate that a silent or lagging store could not resolve may be a better hit than its replacement.
         boolean partial = !limits.isEmpty() || (hits.size() < query.getTopK() && !ranking.isExhausted());
         for (ShardRanking source : ranking.listSources()) {

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RequestTiming;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.KeyRanges;
@@ -44,6 +45,9 @@ final class SearchForwarder {
     /** A chunk of the maximum size with a typical title. */
     private static final int RESERVED_BYTES_PER_HIT = 2560;
 
+    /** Half as much again as an average chunk. */
+    private static final int RESERVED_BYTES_PER_CONTEXT_CHUNK = 1200;
+
     private static final int MAX_TOP_K = 100;
     private static final int MAX_BODY_BYTES = 32 << 10;
     private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(500);
@@ -78,6 +82,7 @@ final class SearchForwarder {
         // A search that waits or scans on purpose could not be told from a slow node.
         boolean forwardable = !query.isExact()
                 && query.getMinVersion() == 0
+                && query.getExplainedKey() == null
                 && query.getTopK() <= MAX_TOP_K
                 && request.getBody().length <= MAX_BODY_BYTES;
         ByteString workspaceKey = request.createWorkspaceKey();
@@ -86,14 +91,17 @@ final class SearchForwarder {
         if (route == null || hosts.isEmpty()) {
             return localSearch.apply(context);
         }
-        int maxResponseBytes = RESERVED_BYTES_PER_HIT * (query.getTopK() + 1);
+        int maxResponseBytes = (RESERVED_BYTES_PER_HIT + RESERVED_BYTES_PER_CONTEXT_CHUNK * query.countContextChunks())
+                * (query.getTopK() + 1);
         request.getAdmission().reserveBytes(maxResponseBytes);
         RunSearchRequest message = RunSearchRequest.newBuilder()
                 .setWorkspaceId(request.getPathParameter("workspace_id"))
                 .setBody(UnsafeByteOperations.unsafeWrap(request.getBody()))
                 .setMaxResponseBytes(maxResponseBytes)
+                .setRequestId(request.getTrace().requestId())
+                .setTraceparent(request.getTrace().traceparent())
                 .build();
-        return new Search(route, message, hosts, deadlineMillis, localSearch).start();
+        return new Search(route, message, request.getTiming(), hosts, deadlineMillis, localSearch).start();
     }
 
     /** Returns the vector replicas of the workspace whose nodes have its text or metadata too, the best first. */
@@ -133,6 +141,7 @@ final class SearchForwarder {
     private final class Search {
         private final PartitionRoute route;
         private final RunSearchRequest message;
+        private final RequestTiming timing;
         private final List<Replica> hosts;
         private final long deadlineMillis;
         private final Function<SearchContext, CompletableFuture<HttpResponse>> localSearch;
@@ -145,11 +154,13 @@ final class SearchForwarder {
         Search(
                 PartitionRoute route,
                 RunSearchRequest message,
+                RequestTiming timing,
                 List<Replica> hosts,
                 long deadlineMillis,
                 Function<SearchContext, CompletableFuture<HttpResponse>> localSearch) {
             this.route = route;
             this.message = message;
+            this.timing = timing;
             this.hosts = hosts;
             this.deadlineMillis = deadlineMillis;
             this.localSearch = localSearch;
@@ -236,6 +247,9 @@ final class SearchForwarder {
         private HttpResponse decodeResponse(RunSearchResponse response) {
             if (response.getPartitionEpoch() > route.getDescriptorEpoch()) {
                 context.router().refreshDescriptor(route);
+            }
+            if (response.hasDurations()) {
+                timing.setDurations(response.getDurations());
             }
             if (!response.getErrorCode().isEmpty()) {
                 throw new ApiException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorDetail());

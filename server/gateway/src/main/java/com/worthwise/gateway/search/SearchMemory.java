@@ -62,6 +62,10 @@ final class SearchMemory {
         reserveBytes((long) chunkCount * CHUNK_BYTES);
     }
 
+    void reserveContexts(long byteCount) {
+        reserveBytes(byteCount);
+    }
+
     synchronized void releaseChunks(int chunkCount) {
         usedBytes -= (long) chunkCount * CHUNK_BYTES;
     }

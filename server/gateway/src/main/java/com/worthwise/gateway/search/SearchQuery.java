@@ -7,14 +7,17 @@ import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.FilterParser;
 import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.keyword.Phrases;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.DocumentHashes;
+import com.worthwise.runtime.Clock;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class SearchQuery {
     private static final int MAX_QUERY_BYTES = 8 << 10;
     private static final int MAX_DOCUMENT_ID_COUNT = 10_000;
+    private static final int NO_CONTEXT = -1;
+    private static final int MAX_CONTEXT_CHUNKS = 5;
     private static final int MAX_TOP_K = 1000;
     private static final int MAX_PRINCIPAL_COUNT = 10_000;
     private static final int MAX_PHRASE_COUNT = 16;
@@ -37,6 +42,9 @@ final class SearchQuery {
     private float @Nullable [] vector;
     private @Nullable Phrases phrases;
     private @Nullable Set<ByteString> documentKeys;
+    private @Nullable ByteString explainedKey;
+    private @Nullable PhaseTimer timer;
+    private int contextChunks = NO_CONTEXT;
     private SearchMode mode = SearchMode.VECTOR;
     private int topK = 10;
     private int maxHitsPerDocument = MAX_TOP_K;
@@ -92,6 +100,34 @@ final class SearchQuery {
         return documentKeys == null || documentKeys.contains(documentKey);
     }
 
+    /** Returns the key of {@code explain_document_id}, or null. */
+    @Nullable
+    ByteString getExplainedKey() {
+        return explainedKey;
+    }
+
+    /** Returns the most chunks in the context of a hit, its own included, or 0 if the search needs no contexts. */
+    int countContextChunks() {
+        return contextChunks == NO_CONTEXT ? 0 : 2 * contextChunks + 1;
+    }
+
+    /** Returns the chunks of a context on each side of its hit. */
+    int getContextChunks() {
+        return contextChunks;
+    }
+
+    RequestTrace getTrace() {
+        return request.getTrace();
+    }
+
+    void startTimer(Clock clock) {
+        timer = new PhaseTimer(clock);
+    }
+
+    PhaseTimer getTimer() {
+        return Objects.requireNonNull(timer);
+    }
+
     PrechargedAdmission getAdmission() {
         return admission;
     }
@@ -141,6 +177,9 @@ final class SearchQuery {
                 filter.clearPrincipals().addAllPrincipals(input.readPrincipals(name, MAX_PRINCIPAL_COUNT));
             case "filter" -> FilterParser.readFilter(input, filter);
             case "document_ids" -> readDocumentIds(input);
+            case "context_chunks" -> contextChunks = (int) input.readInteger(name, 0, MAX_CONTEXT_CHUNKS);
+            case "explain_document_id" ->
+                explainedKey = Keys.createDocumentKey(request.createWorkspaceKey(), input.readIdentifier(name));
             case "min_version" -> minVersion = input.readInteger(name, 0, JsonInput.MAX_VERSION);
             case "exact" -> exact = input.readBoolean(name);
             case "timeout_ms" -> timeoutMillis = input.readInteger(name, 1, MAX_TIMEOUT_MILLIS);

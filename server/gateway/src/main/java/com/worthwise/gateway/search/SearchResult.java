@@ -4,14 +4,26 @@ import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The body of a search response. */
-record SearchResult(List<Hit> hits, FreshnessReport freshness, boolean partial) {
+record SearchResult(
+        List<Hit> hits,
+        FreshnessReport freshness,
+        boolean partial,
+        @Nullable Explanation explanation) {
+    SearchResult(List<Hit> hits, FreshnessReport freshness, boolean partial) {
+        this(hits, freshness, partial, null);
+    }
+
     HttpResponse toResponse(Admission admission) {
         return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, "hits", hits, Hit::writeFields);
             freshness.writeField(json);
             json.writeBooleanField("partial", partial);
+            if (explanation != null) {
+                explanation.writeField(json);
+            }
         }));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.OpenAiEmbedder;
+import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
@@ -40,10 +41,11 @@ class QueryEmbedderTest {
 
         // The first five queries are sent at once, and the others share a call.
         for (int index = 0; index < 5; index++) {
-            embedder.embedQuery(ByteString.copyFromUtf8("first"), node.getMonotonicMillis() + 2000);
+            embedder.embedQuery(ByteString.copyFromUtf8("first"), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
         }
         List<CompletableFuture<float[]>> vectors = Stream.of("forbidden", "allowed")
-                .map(text -> embedder.embedQuery(ByteString.copyFromUtf8(text), node.getMonotonicMillis() + 2000))
+                .map(text -> embedder.embedQuery(
+                        ByteString.copyFromUtf8(text), RequestTrace.NONE, node.getMonotonicMillis() + 2000))
                 .toList();
         simulation.runFor(Duration.ofSeconds(1));
 
@@ -69,7 +71,8 @@ class QueryEmbedderTest {
                 new CheckTimer(node, Duration.ofMillis(100)));
 
         for (int index = 0; index < 20; index++) {
-            embedder.embedQuery(ByteString.copyFromUtf8("query " + index), node.getMonotonicMillis() + 2000);
+            embedder.embedQuery(
+                    ByteString.copyFromUtf8("query " + index), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
         }
         simulation.runFor(Duration.ofMillis(50));
         assertThat(calls).hasSize(5);

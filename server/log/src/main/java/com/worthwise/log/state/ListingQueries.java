@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
@@ -23,6 +24,9 @@ import java.util.function.Predicate;
 public final class ListingQueries {
     /** A response ends with the row that reaches this size, with its text uncompressed. */
     private static final int MAX_RECORD_BYTES = 1 << 20;
+
+    /** Bounds the work of a read in which a filter fails most rows. */
+    private static final int MAX_SCANNED_BYTES = 8 << 20;
 
     /** Receives the rows of a listing. */
     private interface RowCollector {
@@ -59,7 +63,11 @@ public final class ListingQueries {
         ListDocumentsResponse.Builder response =
                 ListDocumentsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
         if (workspace.getDocumentCount() > 0) {
-            collectRows(reader, request, DocumentRow::hasHeader, (key, row) -> {
+            DocumentMatcher matcher = new DocumentMatcher(request.getFilter());
+            Predicate<DocumentRow> filter = row -> row.hasHeader()
+                    && (!matcher.hasConditions()
+                            || matcher.matchesAttributes(row.getHeader().getAttributesList()));
+            collectRows(reader, request, filter, (key, row) -> {
                         ListDocumentsResponse.Entry.Builder entry = ListDocumentsResponse.Entry.newBuilder()
                                 .setDocumentKey(key)
                                 .setVersion(row.getVersion());
@@ -126,14 +134,18 @@ public final class ListingQueries {
         ByteString endKey = Keys.getPrefixRange(workspaceKey).getEndKey();
         int remainingCount = Math.max(1, request.getLimit());
         long remainingBytes = MAX_RECORD_BYTES;
+        long scannedBytes = 0;
         try (DatabaseReader.Cursor cursor = PartitionQueries.openRowCursor(reader, startKey, endKey)) {
             for (int scannedCount = 0; cursor.advance(); scannedCount++) {
-                DocumentRow row = LogTables.decodeDocument(cursor.getValue());
+                byte[] value = cursor.getValue();
+                DocumentRow row = LogTables.decodeDocument(value);
                 boolean listed = row.getVersion() > deletedVersion && filter.test(row);
                 if (scannedCount == PartitionQueries.MAX_SCANNED_ROW_COUNT
+                        || scannedBytes >= MAX_SCANNED_BYTES
                         || (listed && (remainingCount == 0 || remainingBytes <= 0))) {
                     return Optional.of(lastKey);
                 }
+                scannedBytes += value.length;
                 lastKey = UnsafeByteOperations.unsafeWrap(cursor.getKey());
                 if (listed) {
                     remainingCount--;

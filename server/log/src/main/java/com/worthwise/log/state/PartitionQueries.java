@@ -39,6 +39,8 @@ public final class PartitionQueries {
         if (change.hasHeader()) {
             response.setDocument(change);
             SourceOrder.findHighestSourceVersion(row).ifPresent(response::setSourceVersion);
+        } else if (!response.getLost()) {
+            response.setTombstoneVersion(row.getVersion());
         }
         return response.build();
     }

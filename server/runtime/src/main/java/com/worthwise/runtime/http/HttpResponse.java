@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A whole response. Header names are in lower case, and the server adds {@code content-length}.
@@ -25,6 +26,13 @@ public record HttpResponse(int status, Map<String, String> headers, List<byte[]>
         ByteBuffer body = ByteBuffer.allocate(getBodyLength());
         bodySegments.forEach(body::put);
         return body.array();
+    }
+
+    /** Returns a copy with the header {@code name}, which must be in lower case. */
+    public HttpResponse withHeader(String name, String value) {
+        Map<String, String> extended = new TreeMap<>(headers);
+        extended.put(name, value);
+        return new HttpResponse(status, extended, bodySegments);
     }
 
     public int getBodyLength() {

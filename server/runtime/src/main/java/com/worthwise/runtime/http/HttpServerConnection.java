@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private static final class Exchange {
         final io.netty.handler.codec.http.HttpRequest head;
         final String uri;
+        final String requestId;
         final long headBytes;
         final FairPool.Lease memory;
         BodyBuffer body = new BodyBuffer(0);
@@ -86,6 +88,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                     ? head.uri()
                     : ORIGIN.matcher(head.uri()).replaceFirst("/");
             keepAlive = HttpUtil.isKeepAlive(head);
+            requestId = Objects.requireNonNullElseGet(RequestIds.findId(head.headers()), RequestIds::generateId);
         }
 
         void releaseMemory() {
@@ -96,7 +99,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         }
 
         HttpRequest createRequest(byte[] content) {
-            return new HttpRequest(head.method().name(), uri, head.headers(), content, memory);
+            return new HttpRequest(head.method().name(), uri, head.headers(), content, memory, requestId);
         }
     }
 
@@ -241,6 +244,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             ResponseWriter.writeResponse(
                     context,
                     refusal,
+                    receivingExchange == null ? RequestIds.generateId() : receivingExchange.requestId,
                     HttpVersion.HTTP_1_1,
                     false,
                     server.getMemoryPool().openLease(),
@@ -404,15 +408,17 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         FairPool.Lease memory = exchange.memory;
         HttpVersion version = exchange.head.protocolVersion();
         boolean keepAlive = exchange.keepAlive;
+        String requestId = exchange.requestId;
         outcome.whenCompleteAsync(
                 (response, failure) -> {
                     if (failure != null) {
-                        LOGGER.error("the HTTP handler failed", failure);
+                        LOGGER.error("the HTTP handler failed: request_id={}", requestId, failure);
                     }
                     boolean staysOpen = keepAlive && !server.isDraining();
                     ResponseWriter.writeResponse(
                             context,
                             failure == null ? response : HttpRefusals.FAILED,
+                            requestId,
                             version,
                             staysOpen,
                             memory,

@@ -32,12 +32,13 @@ final class ResponseWriter {
     static void writeResponse(
             ChannelHandlerContext context,
             HttpResponse response,
+            String requestId,
             HttpVersion requestVersion,
             boolean keepAlive,
             FairPool.Lease memory,
             FairPool unadmittedPool) {
         int bodyLength = response.getBodyLength();
-        DefaultHttpResponse message = createMessage(response);
+        DefaultHttpResponse message = createMessage(response, requestId);
         // A client of HTTP/1.0 waits for the connection to close unless the response says otherwise.
         HttpUtil.setKeepAlive(message.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
         ChannelFuture write;
@@ -74,19 +75,20 @@ final class ResponseWriter {
 
     /** Writes a small {@code response} with {@code Connection: close}, but leaves the connection open. */
     static void writeLastResponse(ChannelHandlerContext context, HttpResponse response) {
-        DefaultHttpResponse message = createMessage(response);
+        DefaultHttpResponse message = createMessage(response, RequestIds.generateId());
         HttpUtil.setKeepAlive(message, false);
         context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     /** The result includes the body unless that exceeds {@link #PART_BYTES}. */
-    private static DefaultHttpResponse createMessage(HttpResponse response) {
+    private static DefaultHttpResponse createMessage(HttpResponse response, String requestId) {
         int bodyLength = response.getBodyLength();
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
         DefaultHttpResponse message = bodyLength <= PART_BYTES
                 ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(response.body()))
                 : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
         response.headers().forEach(message.headers()::add);
+        message.headers().add(RequestIds.HEADER, requestId);
         message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
         return message;
     }

@@ -132,6 +132,11 @@ final class TextStore {
 
     /** Returns the whole stored document, or an empty change. Throws UNAVAILABLE if it changes meanwhile. Thread-safe. */
     Change readDocument(ByteString documentKey) {
+        return readDocument(documentKey, false);
+    }
+
+    /** The same. With {@code needsChunkList}, a row of an earlier release, which has no metadata, gets a header too. */
+    Change readDocument(ByteString documentKey, boolean needsChunkList) {
         byte[] key = documentKey.toByteArray();
         byte[] row = database.getValue(DOCUMENTS, key);
         if (row == null) {
@@ -150,8 +155,9 @@ final class TextStore {
         if (delta != null) {
             document.setDelta(delta.parseDelta());
         }
-        if (TextLayout.hasMetadata(row)) {
-            MetadataRow metadata = TextLayout.parseMetadata(row);
+        if (TextLayout.hasMetadata(row) || needsChunkList) {
+            MetadataRow metadata =
+                    TextLayout.hasMetadata(row) ? TextLayout.parseMetadata(row) : MetadataRow.getDefaultInstance();
             document.addAllReaders(metadata.getReadersList())
                     .setHeader(metadata.getHeader().toBuilder()
                             .setChunkList(

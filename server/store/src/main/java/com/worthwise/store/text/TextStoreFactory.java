@@ -89,6 +89,10 @@ public final class TextStoreFactory implements StoreFactory {
                 request -> admission.submitRead(
                         SearchableTextStore.class, request.getTarget(), new ChunkRead(request.getChunksList())));
         transport.registerHandler(
+                StoreMethods.GET_CONTEXTS,
+                request ->
+                        admission.submitRead(SearchableTextStore.class, request.getTarget(), new ContextRead(request)));
+        transport.registerHandler(
                 StoreMethods.GET_STORED_DOCUMENT,
                 request -> admission.isReplicaAbsent(request.getReplicaId())
                         ? CompletableFuture.completedFuture(Change.getDefaultInstance())

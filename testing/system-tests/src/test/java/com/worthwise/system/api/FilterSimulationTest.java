@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ class FilterSimulationTest {
     private static final List<String> MODES = List.of("vector", "keyword", "hybrid");
     private static final List<String> COLLIDING_IDS = List.of("ppaoaghpefcloljc", "blcnpolnlbjooogi");
 
+    private final Map<String, JsonNode> liveAttributesById = new TreeMap<>();
     private final Map<String, JsonNode> readableAttributesById = new TreeMap<>();
 
     @ParameterizedTest
@@ -46,6 +48,38 @@ class FilterSimulationTest {
         }
         assertThat(selectiveCount).isGreaterThan(100);
         assertThat(countIndexSearches(api) > 40).isEqualTo(indexed);
+    }
+
+    @Test
+    void listingsReturnExactlyTheMatchingDocumentsWhileTheStoresLag() {
+        SimulatedApi api = startCluster(5, false);
+        FilterGenerator generator = new FilterGenerator(new SplittableRandom(5));
+        String path = api.workspace.getPath() + "/list";
+        api.client.sendRequest("POST", path, "{}").requireProblem(404, "not_found");
+        api.stallFeed("metadata");
+        for (int round = 0; round < 40; round++) {
+            changeDocuments(api.workspace, generator, 30);
+            JsonNode filter = ApiClient.parseJson(generator.createFilter(3));
+            Map<String, Object> request = new HashMap<>(Map.of("filter", filter, "limit", 25));
+            List<String> listedIds = new ArrayList<>();
+            for (boolean more = true; more; ) {
+                JsonNode page = api.client.sendRequest("POST", path, request).requireSuccess();
+                listedIds.addAll(page.required("documents").findValuesAsText("document_id"));
+                request.put("cursor", page.required("next_cursor"));
+                more = !page.required("next_cursor").isNull();
+                assertThat(page.required("documents").size()).isBetween(more ? 25 : 0, 25);
+            }
+            assertThat(listedIds)
+                    .as(filter::toString)
+                    .containsExactlyInAnyOrderElementsOf(liveAttributesById.keySet().stream()
+                            .filter(id -> ReferenceFilter.matchesAttributes(filter, liveAttributesById.get(id)))
+                            .toList());
+        }
+        api.client.sendRequest("POST", path, "{'cursor': 'AAAA'}").requireInvalid("cursor");
+        api.client.sendRequest("POST", path, "{'limit': 1001}").requireInvalid("limit");
+        api.client.sendRequest("POST", path, "{'principals': []}").requireInvalid("principals");
+        api.workspace.deleteWorkspace();
+        api.client.sendRequest("POST", path, "{}").requireProblem(410, "workspace_deleted");
     }
 
     @ParameterizedTest
@@ -115,8 +149,10 @@ class FilterSimulationTest {
             boolean readable = readableAttributesById.remove(id) != null;
             int kind = generator.random().nextInt(8);
             if (kind == 0) {
+                liveAttributesById.remove(id);
                 return workspace.createOperation("delete", id);
             }
+            liveAttributesById.put(id, ApiClient.parseJson(attributes));
             List<String> readers = List.of(kind == 1 ? "user:other" : "*");
             if (kind != 1) {
                 readableAttributesById.put(id, ApiClient.parseJson(attributes));

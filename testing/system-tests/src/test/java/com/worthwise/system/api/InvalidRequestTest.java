@@ -92,6 +92,8 @@ class InvalidRequestTest {
             {'query': 'a', 'filter': {'k': {'exists': 1}}} | exists in the filter on "k"
             {'query': 'a', 'filter': {'k': {'prefix': 1}}} | prefix in the filter on "k"
             {'query': 'a', 'filter': {'k': {'prefix': 'a', 'gt': 1}}} | has a number bound and a prefix
+            {'query': 'a', 'context_chunks': 6}         | context_chunks must be an integer from 0 to 5
+            {'query': 'a', 'explain_document_id': ''}   | explain_document_id
             {'query': 'a', 'document_ids': 'd'}         | document_ids must be a list
             {'query': 'a', 'document_ids': ['']}        | an element of document_ids
             {'query': 'a', 'filter': {'k': {'ne': 1}}}  | "ne"

@@ -224,6 +224,12 @@ class SearchApiTest {
                 .isEqualTo(1);
         assertThat(workspace.getWorkspace().body().required("rejected_documents"))
                 .containsExactly(ApiClient.parseJson(Map.of("document_id", "refused", "chunk_count", 1)));
+        assertThat(workspace
+                        .searchLatest("{'query': 'plan', 'explain_document_id': 'refused'}")
+                        .body()
+                        .at("/explanation/reason")
+                        .asText())
+                .isEqualTo("rejected");
         ApiClient client = workspace.client();
         JsonNode result = client.waitForOperation(
                         client.sendRequest("POST", "/v1/admin/verifications", Map.of("workspace_id", workspace.id())))
