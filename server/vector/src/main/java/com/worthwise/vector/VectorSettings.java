@@ -16,8 +16,8 @@ public final class VectorSettings {
             "vector.owner_timeout", "3s", "How long a replica waits for a silent owner before it embeds for itself.");
     public static final Setting<Duration> COALESCING_INTERVAL = Setting.ofDuration(
             "vector.coalescing_interval",
-            "2500ms",
-            "A chunk that keeps changing is embedded once in this time, and after a pause of 0.6 times as long. 0s embeds every save.");
+            "3250ms",
+            "From its fourth save without a pause, a chunk is embedded once in this time, and after a pause of 0.4 times as long. 0s embeds every save.");
     public static final Setting<Integer> MAX_RESIDENT_CHUNKS = Setting.ofInteger(
             "vector.max_resident_chunks",
             131_072,

@@ -191,6 +191,7 @@ final class VectorStore implements Store, VectorSink {
             pendingSet.deleteWorkspace(workspaceKey, mutations);
             retryQueue.deleteWorkspace(workspaceKey);
             indexes.dropWorkspace(workspaceKey);
+            supplier.clearRecentVectors();
         }
         Freshness previous = batch.previousFreshness();
         for (ChangeBatch.DocumentChange change : batch.changes()) {
@@ -251,6 +252,7 @@ final class VectorStore implements Store, VectorSink {
     @Override
     public CompletableFuture<?> eraseRemovedContent() {
         backup.eraseIdleVectors();
+        supplier.clearRecentVectors();
         return indexes.eraseDerivedData();
     }
 

@@ -53,13 +53,13 @@ class EmbedderFaultsTest {
 
     @Test
     void refusedChunkDelaysNoEditOfAnotherWorkspace() {
-        cluster = new VectorCluster(2, Settings.DEFAULTS.with(VectorSettings.COALESCING_INTERVAL, "0s"));
         rejectInputsStartingWith("rejected");
         cluster.importDocuments("w", 20, 3);
         cluster.log.putDocument("w", "page", "good neighbor", "rejected input");
         cluster.importDocuments("other", 20, 3);
         for (int second = 0; second < 60; second++) {
-            cluster.log.putDocument("other", "page", "edit " + second);
+            // Each page has a pause of 2 s between its edits, so none is held as a typing session.
+            cluster.log.putDocument("other", "page" + second % 2, "edit " + second);
             cluster.runFor(1000);
             assertThat(cluster.readFreshness(2, "other").getVersion()).isEqualTo(cluster.log.history.size());
         }

@@ -56,6 +56,8 @@ class IndexConsistencyTest {
             replica.database.flush();
             replica.database.flush();
         }
+        // This discards the recent vectors, so that the undo needs the embedder.
+        replica.store.eraseRemovedContent();
         if (rejected) {
             cluster.embedder.faults = inputs -> inputs.contains("original words")
                     ? new EmbeddingException(EmbeddingException.Kind.INPUT, "status=400")

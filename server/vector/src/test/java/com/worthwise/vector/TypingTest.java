@@ -17,8 +17,8 @@ class TypingTest {
     private VectorCluster cluster = new VectorCluster(1, Settings.DEFAULTS);
 
     @ParameterizedTest
-    @CsvSource({"2500ms,11", "0s,30"})
-    void embedsEveryThirdSaveAndTheLastOne(String interval, int expectedCount) {
+    @CsvSource({"3250ms,10", "0s,30"})
+    void embedsTheFirstThreeSavesThenEveryFourthAndTheLastOne(String interval, int expectedCount) {
         cluster = new VectorCluster(1, Settings.DEFAULTS.with(VectorSettings.COALESCING_INTERVAL, interval));
         for (int save = 0; save < 30; save++) {
             saveDraft("draft " + save, 1000);
@@ -30,7 +30,7 @@ class TypingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 1000, 1500, 2400, 2500, 3000})
+    @ValueSource(ints = {400, 1000, 1250, 1500, 2400, 2500, 3000})
     void bothReplicasHaveARevisionAtLeastEveryFiveSeconds(int pauseMillis) {
         RandomGenerator random = new SplittableRandom(pauseMillis);
         int[] missingMillis = new int[3];
@@ -62,12 +62,12 @@ class TypingTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void heldChunkLimitsFreshnessUntilASearchWaitsForIt(long replicaId) {
-        saveDraft("draft", 300);
+        saveUnheldDrafts();
         saveDraft("revision", 300);
-        assertThat(cluster.readFreshness(replicaId, "w").getVersion()).isEqualTo(1);
+        assertThat(cluster.readFreshness(replicaId, "w").getVersion()).isEqualTo(3);
 
         VectorStore store = (VectorStore) cluster.getReplica(replicaId).store;
-        store.expediteChunks(Keys.createWorkspaceKey("w"), 2);
+        store.expediteChunks(Keys.createWorkspaceKey("w"), 4);
         cluster.runFor(300);
 
         assertThat(cluster.listHashes(replicaId, "w")).containsExactly(hashText("revision"));
@@ -75,12 +75,19 @@ class TypingTest {
 
     @Test
     void heldChunkIsEmbeddedAfterItsOwnerIsKilled() {
-        saveDraft("draft", 300);
+        saveUnheldDrafts();
         saveDraft("revision", 300);
         cluster.getReplica(1).node.kill();
 
         cluster.assertConverged();
         assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("revision"));
+    }
+
+    private void saveUnheldDrafts() {
+        for (int save = 0; save < 3; save++) {
+            saveDraft("draft " + save, 300);
+            assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("draft " + save));
+        }
     }
 
     private void saveDraft(String text, long pauseMillis) {

@@ -20,8 +20,8 @@ import java.util.function.Predicate;
  * Holds back a chunk that someone is still typing, so that the next save cancels it before it is embedded. It belongs to the
  * replica's loop, except for {@link #releaseThroughVersion}.
  *
- * <p>A chunk that replaces an older one passes at once and starts an interval. Its revisions within that interval are held, and the
- * first one after it passes and starts the next. So during continuous typing each embedded revision has a whole pause between two
+ * <p>The first three saves of a chunk pass at once, and so does any save after a pause. Each one that passes starts an interval. Further
+ * revisions within that interval are held, and the first one after it passes and starts the next. So during continuous typing each embedded revision has a whole pause between two
  * saves in which it is searchable. A timer alone could release each revision just before the save that cancels it.
  * Intervals are measured in log time, so that a follower holds the same chunks as its owner, and does not pull them.
  */
@@ -32,14 +32,17 @@ final class TypingCoalescer {
     private static final int MAX_REVISION_COUNT = 16_384;
 
     /** A held chunk that no save replaces is released after this share of the interval. */
-    private static final double HOLD_SHARE = 0.6;
+    private static final double HOLD_SHARE = 0.4;
+
+    /** Fewer saves in quick succession are usually corrections, which holding would only delay. */
+    private static final int UNHELD_SAVE_COUNT = 3;
 
     private static final long MIN_TIMER_DELAY_MILLIS = 50;
 
     private record ChunkKey(ByteString documentKey, ChunkHash hash) {}
 
-    /** A recently added chunk. {@code intervalEndMillis} is a log time. */
-    private record Revision(long intervalEndMillis, boolean held) {}
+    /** A recently added chunk, which ends a series of {@code saveCount} saves without a pause. Both times are log times. */
+    private record Revision(long saveMillis, int saveCount, long intervalEndMillis, boolean held) {}
 
     private final EventLoop loop;
     private final Clock clock;
@@ -70,16 +73,21 @@ final class TypingCoalescer {
         }
         while (!revisions.isEmpty()
                 && (revisions.size() > MAX_REVISION_COUNT
-                        || revisions.firstEntry().getValue().intervalEndMillis() <= logTimeMillis)) {
+                        || revisions.firstEntry().getValue().saveMillis() + holdMillis <= logTimeMillis)) {
             revisions.pollFirstEntry();
         }
-        Revision revision = new Revision(logTimeMillis + intervalMillis, false);
+        int saveCount = 1;
+        long intervalEndMillis = Long.MAX_VALUE;
         for (ChunkHash hash : chunks.removedHashes()) {
             Revision replaced = revisions.remove(new ChunkKey(documentKey, hash));
-            if (replaced != null && replaced.intervalEndMillis() > logTimeMillis) {
-                revision = new Revision(Math.min(revision.intervalEndMillis(), replaced.intervalEndMillis()), true);
+            if (replaced != null) {
+                saveCount = Math.max(saveCount, Math.min(replaced.saveCount(), UNHELD_SAVE_COUNT) + 1);
+                intervalEndMillis = Math.min(intervalEndMillis, replaced.intervalEndMillis());
             }
         }
+        boolean held = saveCount > UNHELD_SAVE_COUNT && intervalEndMillis > logTimeMillis;
+        Revision revision =
+                new Revision(logTimeMillis, saveCount, held ? intervalEndMillis : logTimeMillis + intervalMillis, held);
         for (ChunkHash hash : chunks.addedHashes()) {
             revisions.put(new ChunkKey(documentKey, hash), revision);
         }
@@ -96,7 +104,7 @@ final class TypingCoalescer {
                 continue;
             }
             // A chunk that is evicted and becomes resident again is not held twice.
-            revisions.put(key, new Revision(revision.intervalEndMillis(), false));
+            revisions.put(key, new Revision(revision.saveMillis(), revision.saveCount(), revision.intervalEndMillis(), false));
             if (chunk.getText() != null) {
                 // This releases the feed's buffer.
                 chunk.getText().decompressText();

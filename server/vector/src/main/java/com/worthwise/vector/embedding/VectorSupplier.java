@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class VectorSupplier {
 
     private static final Duration STORE_LINGER = Duration.ofMillis(25);
+
+    /** The size of {@link RecentVectors} follows the replica's memory for pending chunks, of which it adds about a quarter. */
+    private static final int CACHE_BYTES_PER_RESIDENT_CHUNK = 256;
+
     private static final long MAX_CUT_OVER_DELAY_MILLIS = 60_000;
 
     private final EmbeddingContext context;
@@ -41,6 +45,7 @@ public final class VectorSupplier {
     private final VectorPuller puller;
     private final TextFetcher textFetcher;
     private final TypingCoalescer coalescer;
+    private final RecentVectors recentVectors;
     private final LingerPolicy storeTask;
     private final EmbeddingTask.Client schedulerClient = new SchedulerClient();
     private final Map<PendingChunk, EmbeddingTask> submittedTasks = new LinkedHashMap<>();
@@ -69,6 +74,7 @@ public final class VectorSupplier {
                 context.node().environment().getClock(),
                 context.coalescingInterval(),
                 this::routeChunks);
+        recentVectors = new RecentVectors(() -> (long) CACHE_BYTES_PER_RESIDENT_CHUNK * capacity.getAsInt());
         storeTask = new LingerPolicy(
                 replica.getLoop(), context.node().environment().getClock(), STORE_LINGER, this::storeReturnedTasks);
         outageListener = () -> replica.getLoop().execute(peers::updatePeers);
@@ -101,6 +107,11 @@ public final class VectorSupplier {
     /** Ends the coalescing of the chunks for which a search with {@code minVersion} waits. Thread-safe. */
     public void expediteChunks(ByteString workspaceKey, long minVersion) {
         coalescer.releaseThroughVersion(workspaceKey, minVersion);
+    }
+
+    /** Discards the cached codes, some of which belong to removed chunks. */
+    public void clearRecentVectors() {
+        recentVectors.clear();
     }
 
     void expediteChunk(PendingChunk chunk) {
@@ -158,6 +169,7 @@ public final class VectorSupplier {
     private void routeChunks(List<PendingChunk> chunks) {
         long nowMillis = context.node().environment().getClock().getMonotonicMillis();
         List<EmbeddingTask> tasks = new ArrayList<>();
+        List<VectorSink.ChunkVector> reusedVectors = new ArrayList<>();
         List<VectorSink.ChunkFailure> postponedRetries = new ArrayList<>();
         for (PendingChunk chunk : chunks) {
             if (!chunk.isPending()) {
@@ -182,7 +194,12 @@ public final class VectorSupplier {
                 continue;
             }
             pendingSet.markLevelWithPeers(chunk, nowMillis);
-            if (text == null) {
+            ByteString code = retryEntry == null && !submittedTasks.containsKey(chunk)
+                    ? recentVectors.findCode(chunk.getWorkspaceKey(), chunk.getHash())
+                    : null;
+            if (code != null) {
+                reusedVectors.add(new VectorSink.ChunkVector(chunk, code, null, false));
+            } else if (text == null) {
                 textFetcher.addChunk(chunk);
             } else if (detachedTasks.isEmpty() || !detachedTasks.remove(submittedTasks.get(chunk))) {
                 tasks.add(new EmbeddingTask(
@@ -193,6 +210,9 @@ public final class VectorSupplier {
         if (!postponedRetries.isEmpty()) {
             // The caller may be in the middle of a commit.
             replica.getLoop().execute(() -> sink.storeFailures(postponedRetries));
+        }
+        if (!reusedVectors.isEmpty()) {
+            replica.getLoop().execute(() -> context.metrics().reusedChunks.increment(sink.storeVectors(reusedVectors)));
         }
         if (!tasks.isEmpty()) {
             context.scheduler().submitTasks(tasks);
@@ -250,6 +270,11 @@ public final class VectorSupplier {
         }
         if (!failures.isEmpty()) {
             sink.storeFailures(failures);
+        }
+        for (VectorSink.ChunkVector vector : vectors) {
+            if (vector.retryCause() == null && vector.chunk().isPending()) {
+                recentVectors.putCode(vector.chunk().getWorkspaceKey(), vector.chunk().getHash(), vector.code());
+            }
         }
         if (!vectors.isEmpty()) {
             context.metrics().embeddedChunks.increment(sink.storeVectors(vectors));

@@ -10,6 +10,7 @@ public final class VectorMetrics extends ExtentMetrics {
 
     public final Counter embeddedChunks;
     public final Counter pulledChunks;
+    public final Counter reusedChunks;
     public final Counter unchangedChunks;
     public final Counter cancelledChunks;
     public final Counter evictedChunks;
@@ -41,6 +42,7 @@ public final class VectorMetrics extends ExtentMetrics {
         super(registry, "worthwise.vector.");
         embeddedChunks = registerCounter("chunks.embedded", "Vectors stored from this node's embedder calls");
         pulledChunks = registerCounter("chunks.pulled", "Vectors stored from other replicas");
+        reusedChunks = registerCounter("chunks.reused", "Vectors stored from recent embeddings of the same text");
         unchangedChunks =
                 registerCounter("chunks.unchanged", "Embeddings skipped because a change kept the chunk hash");
         cancelledChunks = registerCounter("chunks.cancelled", "Pending chunks removed by a later change or a deletion");
