@@ -1,5 +1,7 @@
 package com.worthwise.consensus.wal;
 
+import com.worthwise.runtime.disk.DiskFile;
+
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.disk.Disk;
 import java.nio.ByteBuffer;
@@ -24,7 +26,7 @@ final class SegmentDirectory {
     private final Disk disk;
     private final WalManifest manifest;
     private final int maxSpareCount;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES + DiskFile.BLOCK_BYTES).alignedSlice(DiskFile.BLOCK_BYTES).slice(0, BUFFER_BYTES);
     private final Deque<String> sparePaths = new ArrayDeque<>();
     private long firstNumber = 1;
     private long lastNumber;

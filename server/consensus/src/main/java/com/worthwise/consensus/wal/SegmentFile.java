@@ -43,7 +43,7 @@ final class SegmentFile implements AutoCloseable {
     private static final byte LOG_ID_TAG = WalRecord.LOG_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
 
     private static final int FRAME_PREFIX_BYTES = FRAME_HEADER_BYTES + 1 + Long.BYTES;
-    private static final byte[] ZERO_BLOCK = new byte[4096];
+    private static final byte[] ZERO_BLOCK = new byte[DiskFile.BLOCK_BYTES];
 
     private final DiskFile file;
     private final boolean hasPeers;
@@ -51,11 +51,16 @@ final class SegmentFile implements AutoCloseable {
     private final ByteBuffer buffer;
     private final CRC32C checksum = new CRC32C();
     private int salt;
+
+    /** The offset of the buffer's first byte. */
     private long fileOffset;
+
+    /** The bytes at the start of the buffer that the file already has. They begin the block that the next write completes. */
+    private int writtenBufferBytes;
 
     /**
      * @param salt is written to a new header, and stands in for a damaged one
-     * @param buffer collects frames between writes. It must be empty, and is empty again after {@link #sync}
+     * @param buffer collects frames between writes. It must be empty and have whole blocks, and is empty again after {@link #seal}
      */
     SegmentFile(DiskFile file, long number, int salt, ByteBuffer buffer, boolean hasPeers) {
         this.hasPeers = hasPeers;
@@ -72,6 +77,7 @@ final class SegmentFile implements AutoCloseable {
     void writeHeader() {
         // A replay caches the file in large folios, and each fsync would then scan the whole of one.
         file.dropCachedPages();
+        file.bypassPageCache();
         buffer.putInt(MAGIC)
                 .putInt(StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion())
                 .putLong(number)
@@ -105,6 +111,9 @@ final class SegmentFile implements AutoCloseable {
         writeBuffer();
         putFrameHeader(ByteBuffer.allocate(0));
         sync();
+        fileOffset += buffer.position();
+        buffer.clear();
+        writtenBufferBytes = 0;
     }
 
     /** Writes the header and the replayed records to the empty file {@code target}, and seals that. */
@@ -261,17 +270,17 @@ final class SegmentFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
+    /** Writes whole blocks, as direct I/O requires. So the next write repeats the frames in the last block, as the page cache would. */
     private void writeBuffer() {
         int length = buffer.position();
-        if (length > 0) {
-            // The kernel would read an uncached block of a recycled file before it overwrites a part of it.
-            buffer.put(
-                    ZERO_BLOCK,
-                    0,
-                    Math.min(buffer.remaining(), Math.floorMod(-(fileOffset + length), ZERO_BLOCK.length)));
-            file.write(fileOffset, buffer.flip());
-            fileOffset += length;
-            buffer.clear();
+        if (length == writtenBufferBytes) {
+            return;
         }
+        long endOffset = fileOffset + length;
+        buffer.put(ZERO_BLOCK, 0, Math.min(buffer.remaining(), Math.floorMod(-endOffset, ZERO_BLOCK.length)));
+        file.write(fileOffset, buffer.flip());
+        writtenBufferBytes = Math.min(length, Math.floorMod(endOffset, ZERO_BLOCK.length));
+        fileOffset = endOffset - writtenBufferBytes;
+        buffer.limit(length).position(length - writtenBufferBytes).compact();
     }
 }

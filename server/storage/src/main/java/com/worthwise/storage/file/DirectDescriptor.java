@@ -31,13 +31,18 @@ final class DirectDescriptor {
 
     /** Reopens the file of {@code channel}, also if it was renamed or deleted. Returns null without direct I/O. */
     static @Nullable DirectDescriptor tryOpen(FileChannel channel, AioContext context) {
+        FileChannel directChannel = tryOpenChannel(channel, StandardOpenOption.READ);
+        return directChannel == null ? null : new DirectDescriptor(directChannel, context);
+    }
+
+    /** Like {@link #tryOpen}, for blocking calls. */
+    static @Nullable FileChannel tryOpenChannel(FileChannel channel, StandardOpenOption access) {
         try {
             // The compiler warns of every other use of this exported class, and the warning cannot be suppressed.
             OpenOption direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            Path path = Path.of("/proc/self/fd/" + FileAdvice.findDescriptor(channel));
-            return new DirectDescriptor(FileChannel.open(path, StandardOpenOption.READ, direct), context);
+            return FileChannel.open(Path.of("/proc/self/fd/" + FileAdvice.findDescriptor(channel)), access, direct);
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException _) {
             return null;
         }

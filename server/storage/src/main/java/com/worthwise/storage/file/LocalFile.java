@@ -1,5 +1,7 @@
 package com.worthwise.storage.file;
 
+import java.nio.file.Files;
+
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.PendingOperations;
@@ -19,6 +21,7 @@ final class LocalFile implements DiskFile {
     private final FileChannel channel;
     private @Nullable DirectDescriptor directDescriptor;
     private volatile boolean directDescriptorResolved;
+    private volatile @Nullable FileChannel directWriteChannel;
 
     private LocalFile(Path path, FileChannel channel, IoStatistics.Source ioSource) {
         this.ioSource = ioSource;
@@ -63,10 +66,33 @@ final class LocalFile implements DiskFile {
         getCounters().writtenBytes().increment(source.remaining());
         try {
             for (long position = offset; source.hasRemaining(); ) {
-                position += channel.write(source, position);
+                position += selectWriteChannel(position, source).write(source, position);
             }
         } catch (IOException e) {
             throw LocalVolume.createFailure("write", path, e);
+        }
+    }
+
+    private FileChannel selectWriteChannel(long offset, ByteBuffer source) {
+        FileChannel direct = directWriteChannel;
+        return direct != null
+                        && source.isDirect()
+                        && (offset | source.remaining() | source.alignmentOffset(source.position(), BLOCK_BYTES))
+                                        % BLOCK_BYTES
+                                == 0
+                ? direct
+                : channel;
+    }
+
+    /** It has no effect on a file system without direct I/O, or with larger blocks. */
+    @Override
+    public synchronized void bypassPageCache() {
+        try {
+            if (directWriteChannel == null && BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+                directWriteChannel = DirectDescriptor.tryOpenChannel(channel, StandardOpenOption.WRITE);
+            }
+        } catch (IOException | UnsupportedOperationException _) {
+            // Writes continue through the page cache, which reports any fault of the disk.
         }
     }
 
@@ -143,8 +169,11 @@ final class LocalFile implements DiskFile {
             directDescriptor.release();
             directDescriptor = null;
         }
-        try {
-            channel.close();
+        try (channel) {
+            FileChannel direct = directWriteChannel;
+            if (direct != null) {
+                direct.close();
+            }
         } catch (IOException e) {
             throw LocalVolume.createFailure("close", path, e);
         }

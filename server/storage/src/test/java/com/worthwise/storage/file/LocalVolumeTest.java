@@ -28,6 +28,25 @@ class LocalVolumeTest {
     @TempDir
     Path directory;
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void fileThatBypassesThePageCacheReadsItsAlignedAndUnalignedWrites(int offset) {
+        byte[] content = new byte[2 * DiskFile.BLOCK_BYTES];
+        ByteBuffer source = ByteBuffer.allocateDirect(3 * DiskFile.BLOCK_BYTES).alignedSlice(DiskFile.BLOCK_BYTES);
+        try (DiskFile file = new LocalVolume(directory).openFile("file")) {
+            file.bypassPageCache();
+            for (int seed = 0; seed < 2; seed++) {
+                new SplittableRandom(seed).nextBytes(content);
+                file.write(offset, source.clear().put(content).flip());
+                file.sync();
+
+                ByteBuffer target = ByteBuffer.allocate(content.length);
+                file.read(offset, target);
+                assertThat(target.array()).isEqualTo(content);
+            }
+        }
+    }
+
     /** The batches exceed the requests and the buffer of one submission, and some ranges pass the end of a file. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
