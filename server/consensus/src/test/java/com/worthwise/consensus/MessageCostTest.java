@@ -56,6 +56,20 @@ final class MessageCostTest {
     }
 
     @Test
+    void followersStillTakeTurnsInTheLongRoundsOfABusyNode() {
+        cluster.simulation.setCpuUtilization(1);
+        for (int tick = 0; tick < TICK_COUNT; tick++) {
+            CompletableFuture<Long> proposal = cluster.proposeCommand(GROUP, A, 1000);
+            cluster.runFor(40);
+            assertThat(proposal).isCompleted();
+        }
+        assertThat(messages).hasSizeLessThan(2 * TICK_COUNT + 10);
+        cluster.runFor(110);
+        assertThat(FOUNDERS)
+                .allMatch(address -> cluster.findMachine(GROUP, address).getCommandCount() == TICK_COUNT);
+    }
+
+    @Test
     void groupsOfOnePairOfNodesShareTheirMessages() {
         for (long groupId = 2; groupId <= 12; groupId++) {
             cluster.createGroup(groupId, FOUNDERS);

@@ -64,6 +64,7 @@ final class RandomFaultTest {
 
     private long runScenario(long seed, Consumer<RandomFaultTest> faultStep) {
         cluster = new RaftCluster(seed, seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
+        cluster.simulation.setCpuUtilization(seed % 4 == 3 ? 1 : 0);
         random = cluster.simulation.getRandom();
         ADDRESSES.subList(FOUNDERS.size(), ADDRESSES.size()).forEach(cluster::startNode);
         clientsRunning = true;

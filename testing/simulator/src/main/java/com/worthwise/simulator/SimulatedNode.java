@@ -137,6 +137,11 @@ public final class SimulatedNode implements NodeEnvironment, Clock {
     }
 
     @Override
+    public double getCpuUtilization() {
+        return simulation.getCpuUtilization();
+    }
+
+    @Override
     public Clock getClock() {
         return this;
     }

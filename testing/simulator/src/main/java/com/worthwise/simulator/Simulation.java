@@ -38,6 +38,7 @@ public final class Simulation {
     private final Map<String, SimulatedNode> nodes = new HashMap<>();
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
     private long nowNanos;
+    private double cpuUtilization;
     private long nextSequence;
     private long eventCount;
     private long traceHash;
@@ -78,6 +79,15 @@ public final class Simulation {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    /** Sets the utilization that every node reports, which scales its batches. It is 0 at first. */
+    public void setCpuUtilization(double cpuUtilization) {
+        this.cpuUtilization = cpuUtilization;
+    }
+
+    double getCpuUtilization() {
+        return cpuUtilization;
     }
 
     public RandomGenerator getRandom() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A follower gets one message in each {@code raft.follower_linger}, and more only as a majority needs them. So the two
  * followers of a busy group take turns: each entry costs one request and one acknowledgment, the commit index travels with
- * the next entry, and a slow follower delays a commit only until the other's turn.
+ * the next entry, and a slow follower delays a commit only until the other's turn. The linger grows with the interval
+ * between a busy node's entries, because it must exceed two of them.
  */
 final class AppendSender {
     /** What was last sent to one follower. */
@@ -119,7 +120,7 @@ final class AppendSender {
             sent.readSequence = readBarrier.getSequence();
         }
         if (!entries.isEmpty()) {
-            sent.dueMillis = nowMillis + context.host().followerLingerMillis;
+            sent.dueMillis = nowMillis + context.host().computeFollowerLingerMillis();
         }
         sent.lastIndex = lastIndex;
         sent.commitIndex = request.getCommitIndex();

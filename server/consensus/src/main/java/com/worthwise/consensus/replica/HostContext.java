@@ -1,5 +1,7 @@
 package com.worthwise.consensus.replica;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.copy.FileTransfers;
@@ -30,7 +32,7 @@ public final class HostContext {
     public final AtomicLong retainedBytes;
     public final long maxRetainedBytes;
     public final long leaderTimeoutMillis;
-    public final long followerLingerMillis;
+    private final long followerLingerMillis;
     public final Outbox outbox;
     public final Throttle copyThrottle;
     public final Throttle recoveryThrottle;
@@ -73,6 +75,15 @@ public final class HostContext {
     /** Returns true if this node's disk or links keep it from serving as a leader. */
     public boolean isImpaired() {
         return impairmentSource.getAsBoolean();
+    }
+
+    /** Returns the factor, at least 1, by which the intervals of replication follow those of the gateways' rounds. */
+    public int computeIntervalFactor() {
+        return Math.max(1, BatchScale.computeFactor(environment.getCpuUtilization()));
+    }
+
+    public long computeFollowerLingerMillis() {
+        return computeIntervalFactor() * followerLingerMillis;
     }
 
     public long getNowMillis() {

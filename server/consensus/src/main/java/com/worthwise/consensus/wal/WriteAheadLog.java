@@ -1,5 +1,7 @@
 package com.worthwise.consensus.wal;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
@@ -43,6 +45,10 @@ public final class WriteAheadLog {
 
     /** Small commands can use all but this share of the reserved space. */
     private static final int MIN_FREE_DIVISOR = 32;
+
+
+    /** While the CPU is scarce, a sync waits for a multiple of this, so that it covers the entries of all groups in a round of writes. */
+    private static final Duration SYNC_LINGER = Duration.ofNanos(750_000);
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
@@ -159,10 +165,16 @@ public final class WriteAheadLog {
         if (schedule) {
             PendingOperations.Generation pending =
                     environment.getDisk().getPendingOperations().beginOperation();
-            loop.execute(() -> {
+            Runnable sync = () -> {
                 syncAndNotify();
                 pending.endOperation();
-            });
+            };
+            int factor = BatchScale.computeFactor(environment.getCpuUtilization());
+            if (factor > 1 && recordBytes <= MAX_SMALL_COMMAND_BYTES) {
+                loop.schedule(SYNC_LINGER.multipliedBy(factor), sync);
+            } else {
+                loop.execute(sync);
+            }
         }
         return sequence;
     }

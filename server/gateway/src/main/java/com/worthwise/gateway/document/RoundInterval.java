@@ -1,10 +1,12 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import java.time.Duration;
 
 /**
  * Chooses the interval between a gateway's rounds of writes, so that spare CPU buys latency. It is the maximum linger divided by a
- * power of two: the shortest such value that is at least the CPU utilization's share of the maximum, and 1.5 times the log's median
+ * power of two: the shortest such value that is at least the share of the maximum that {@link BatchScale} gives, and 1.5 times the log's median
  * response time. The latter reveals the load of other nodes. Thread-safe.
  */
 final class RoundInterval {
@@ -34,7 +36,7 @@ final class RoundInterval {
     }
 
     synchronized long computeNanos() {
-        double requiredNanos = Math.max(cpuUtilization * maxNanos, RESPONSE_TIME_FACTOR * medianResponseNanos);
+        double requiredNanos = Math.max((double) (BatchScale.computeFactor(cpuUtilization) * maxNanos) / BatchScale.MAX_FACTOR, RESPONSE_TIME_FACTOR * medianResponseNanos);
         long intervalNanos = minNanos;
         while (intervalNanos < requiredNanos && intervalNanos < maxNanos) {
             intervalNanos *= 2;

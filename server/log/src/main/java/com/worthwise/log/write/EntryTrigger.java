@@ -1,5 +1,7 @@
 package com.worthwise.log.write;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
@@ -9,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the prepared requests of a partition become an entry. They wait for the previous entry and for the requests that workers
  * are still preparing, but at most for the linger. So an idle partition adds no delay, and entries grow with the commit time.
- * While the CPU is scarce, they also wait half a linger for the rest of their round.
+ * Unless the node is idle, they also wait for the rest of their round, by {@link BatchScale}.
  * A token bucket allows two entries for each linger, in case the requests of a round do not arrive together. Thread-safe.
  */
 final class EntryTrigger {
-    /** Above this, a gateway's rounds are at least twice the default linger apart. */
-    private static final double MAX_SPARE_UTILIZATION = 0.25;
+    /** With the default settings, the wait for the rest of a round is a tenth of the interval between rounds. */
+    private static final int ROUND_WAIT_DIVISOR = 10;
 
     private final EventLoop loop;
     private final DoubleSupplier cpuUtilization;
@@ -63,9 +65,8 @@ final class EntryTrigger {
             return false;
         }
         long waitNanos = nextEntryNanos - clock.getMonotonicNanos();
-        if (cpuUtilization.getAsDouble() > MAX_SPARE_UTILIZATION) {
-            waitNanos = Math.max(waitNanos, linger.toNanos() / 2);
-        }
+        int factor = BatchScale.computeFactor(cpuUtilization.getAsDouble());
+        waitNanos = Math.max(waitNanos, factor * linger.toNanos() / ROUND_WAIT_DIVISOR);
         if (lingerExpired
                 || queue.hasFullEntry()
                 || (waitNanos <= 0 && unappliedEntryCount == 0 && !queue.hasReservedWrite())) {

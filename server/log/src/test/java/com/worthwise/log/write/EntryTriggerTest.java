@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class EntryTriggerTest {
     @ParameterizedTest
-    @CsvSource({"0.1, false, 0", "0.6, false, 5", "0.1, true, 10"})
+    @CsvSource({"0.1, false, 0", "0.4, false, 1", "0.9, false, 4", "0.1, true, 10"})
     void writeWaitsOnlyForAnUnappliedEntryOrOnABusyNode(
             double cpuUtilization, boolean entryUnapplied, int expectedMillis) {
         Simulation simulation = new Simulation(1);

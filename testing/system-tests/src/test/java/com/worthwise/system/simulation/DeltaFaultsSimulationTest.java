@@ -67,6 +67,7 @@ class DeltaFaultsSimulationTest {
                 "repair.delay",
                 "4s");
         SimulatedCluster cluster = new SimulatedCluster(seed, "all=4", settings);
+        cluster.getSimulation().setCpuUtilization(seed % 3 == 2 ? 1 : 0);
         ClusterOperator operator = cluster.getOperator();
         List<String> workspaceIds =
                 IntStream.range(0, 6).mapToObj(index -> "workspace-" + index).toList();

@@ -69,6 +69,7 @@ class RandomFaultsSimulationTest {
         settings.putAll(overrides);
         SimulatedCluster cluster =
                 new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
+        cluster.getSimulation().setCpuUtilization(seed % 3 == 2 ? 1 : 0);
         List<String> workspaceIds =
                 IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
         Violations violations = new Violations();
