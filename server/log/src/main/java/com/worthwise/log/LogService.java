@@ -172,6 +172,9 @@ public final class LogService implements RoleService {
                 LogMethods.WRITE,
                 request -> getReplica(request.getPartitionId()).getBackup().submitUnfencedWrite(request));
         register(
+                LogMethods.FIND_BASES,
+                request -> getReplica(request.getPartitionId()).getWriter().findBases(request));
+        register(
                 BackupMethods.WRITE_FENCED,
                 request -> getReplica(request.getWrite().getPartitionId())
                         .getBackup()

@@ -1,5 +1,8 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.FindBasesRequest;
+import com.worthwise.protocol.message.FindBasesResponse;
+
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -49,6 +52,10 @@ public final class LogMethods {
     /** Leader. The response follows fsync on a majority. */
     public static final RpcMethod<WriteRequest, WriteResponse> WRITE =
             new RpcMethod<>(200, "write", WriteRequest.parser(), WriteResponse.parser());
+
+    /** Leader, which reads these rows for the write anyway. Not linearizable. */
+    public static final RpcMethod<FindBasesRequest, FindBasesResponse> FIND_BASES =
+            new RpcMethod<>(1120, "find_bases", FindBasesRequest.parser(), FindBasesResponse.parser());
 
     /** Leader. Linearizable. */
     public static final RpcMethod<CheckVersionsRequest, CheckVersionsResponse> CHECK_VERSIONS =

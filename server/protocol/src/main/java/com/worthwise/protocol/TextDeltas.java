@@ -19,6 +19,10 @@ public final class TextDeltas {
 
     private static final int TYPICAL_EDIT_BYTES = 1000;
 
+    private interface TextSource {
+        void copyRange(int startByte, int lengthBytes, ByteBuffer target);
+    }
+
     private TextDeltas() {}
 
     /** Returns the key of a document's delta, in the table that has its page at {@code documentKey}. */
@@ -65,6 +69,15 @@ public final class TextDeltas {
      * Returns null if a new page is better.
      */
     public static @Nullable TextDelta encodeText(PageText text, ChunkList chunks, Change previous) {
+        return encodeText(text::copyRange, text.getTextLength(), chunks, previous);
+    }
+
+    /** The same for uncompressed {@code text}. */
+    public static @Nullable TextDelta encodeText(byte[] text, ChunkList chunks, Change previous) {
+        return encodeText((start, length, target) -> target.put(text, start, length), text.length, chunks, previous);
+    }
+
+    private static @Nullable TextDelta encodeText(TextSource text, int textLength, ChunkList chunks, Change previous) {
         ChunkList previousChunks = new ChunkList(previous.getHeader().getChunkList());
         int[] previousOffsets = decodeBaseOffsets(previousChunks, previous.hasDelta() ? previous.getDelta() : null);
         Map<ChunkHash, Integer> previousIndexes = HashMap.newHashMap(previousOffsets.length);
@@ -87,10 +100,10 @@ public final class TextDeltas {
             }
         }
         if (copiedBytes == 0
-                || Math.max(text.getTextLength(), baseBytes) - copiedBytes > getMaxChangedBytes(text.getTextLength())) {
+                || Math.max(textLength, baseBytes) - copiedBytes > getMaxChangedBytes(textLength)) {
             return null;
         }
-        ByteBuffer literals = ByteBuffer.allocate(text.getTextLength() - copiedBytes);
+        ByteBuffer literals = ByteBuffer.allocate(textLength - copiedBytes);
         int position = 0;
         for (int index = 0; index < chunks.getChunkCount(); index++) {
             if (offsets.getInt(Integer.BYTES * index) >= 0) {
@@ -98,7 +111,7 @@ public final class TextDeltas {
                 position = chunks.getStartByte(index) + chunks.getLengthBytes(index);
             }
         }
-        text.copyRange(position, text.getTextLength() - position, literals);
+        text.copyRange(position, textLength - position, literals);
         return TextDelta.newBuilder()
                 .setBaseVersion(getBaseVersion(previous))
                 .setPreviousTextVersion(previous.getTextVersion())

@@ -21,6 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Routes writes to the queues of their partitions and decides which ones to send again. Thread-safe. */
 public final class LogWriter {
 
+    /** Compressing a larger text, if it gives no delta, would delay the other writes of its round by milliseconds. */
+    private static final int MAX_EDIT_BYTES = 256 << 10;
+
     private final NodeContext context;
     private final GatewayMetrics metrics;
     private final WriteFlusher flusher;
@@ -45,7 +48,24 @@ public final class LogWriter {
 
     /** Returns the version of {@code operation} once it is durable, or fails with its {@link ApiException}. */
     CompletableFuture<Long> writeOperation(WriteOperation operation) {
-        PendingWrite write = new PendingWrite(List.of(operation), getNowMillis() + timeout.toMillis());
+        return startWrite(new PendingWrite(List.of(operation), getNowMillis() + timeout.toMillis()));
+    }
+
+    /** Returns true if {@link #writeEdit} costs less than sending the {@code textBytes} of the put {@code operation} whole. */
+    boolean encodesEdit(WriteOperation operation, int textBytes) {
+        if (operation.getBulk() || textBytes > MAX_EDIT_BYTES || !flusher.isCpuScarce()) {
+            return false;
+        }
+        PartitionRoute route = context.router().findRoute(operation.getKey());
+        return route != null && getQueue(route).canEncodeEdits();
+    }
+
+    /** Like {@link #writeOperation}, for a put whose text an {@link EditEncoder} adds when its round starts. */
+    CompletableFuture<Long> writeEdit(EditEncoder.Edit edit) {
+        return startWrite(new PendingWrite(edit, getNowMillis() + timeout.toMillis()));
+    }
+
+    private CompletableFuture<Long> startWrite(PendingWrite write) {
         routeWrite(write);
         return write.getOutcomes().thenApply(outcomes -> switch (outcomes.getFirst()) {
             case WriteOutcome.Acknowledged acknowledged -> {

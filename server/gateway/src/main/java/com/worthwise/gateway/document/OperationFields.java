@@ -80,20 +80,35 @@ final class OperationFields {
     }
 
     WriteOperation buildPut(ByteString documentKey) {
-        byte[] utf8 = JsonInput.requireField(text, "text");
-        DocumentHeader.Builder header =
-                createHeader().setChunkList(Chunker.splitText(utf8).toBytes());
-        PutDocument.Builder put = PutDocument.newBuilder().setHeader(header);
-        // Only the leader can make a delta. A batch is usually an import, which has no base pages.
-        if (batchElement || ChunkList.countChunks(header.getChunkList()) < TextDeltas.MIN_CHUNK_COUNT) {
-            put.setPageText(PageText.compressText(utf8));
-        } else {
-            put.setEditedText(PageText.compressText(utf8));
-        }
+        return addText(buildPutWithoutText(documentKey));
+    }
+
+    WriteOperation buildPutWithoutText(ByteString documentKey) {
+        PutDocument.Builder put = PutDocument.newBuilder()
+                .setHeader(createHeader().setChunkList(Chunker.splitText(getText()).toBytes()));
         if (readers != null) {
             put.setReaders(readers);
         }
         return createBuilder(documentKey).setPut(put).build();
+    }
+
+    /** Returns the result of {@link #buildPutWithoutText} with the whole text, compressed. */
+    WriteOperation addText(WriteOperation operation) {
+        PutDocument.Builder put = operation.getPut().toBuilder();
+        ByteString page = PageText.compressText(getText());
+        return operation.toBuilder()
+                .setPut(mayBecomeDelta(operation) ? put.setEditedText(page) : put.setPageText(page))
+                .build();
+    }
+
+    /** A batch is usually an import, which has no base pages. */
+    boolean mayBecomeDelta(WriteOperation operation) {
+        return !batchElement
+                && ChunkList.countChunks(operation.getPut().getHeader().getChunkList()) >= TextDeltas.MIN_CHUNK_COUNT;
+    }
+
+    byte[] getText() {
+        return JsonInput.requireField(text, "text");
     }
 
     WriteOperation buildPatch(ByteString documentKey) {

@@ -64,6 +64,7 @@ final class PartitionWriteQueue {
     private final EventLoop timer;
     private final PutThrottle throttle;
     private final DeferredPuts deferredPuts;
+    private final EditEncoder encoder;
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
     private final Deque<PendingWrite> singleWrites = new ArrayDeque<>();
@@ -79,6 +80,7 @@ final class PartitionWriteQueue {
     private long queuedBytes;
     private int inFlightRequestCount;
     private boolean holding;
+    private boolean encoding;
     private long holdStartMillis;
     private @Nullable CompletableFuture<GetPartitionResponse> leaderProbe;
 
@@ -100,6 +102,7 @@ final class PartitionWriteQueue {
         throttle = new PutThrottle(context.environment().getClock());
         this.flusher = flusher;
         this.ackLatency = ackLatency;
+        encoder = new EditEncoder(context.environment(), route);
         deferredPuts = new DeferredPuts(context.environment(), this::resumeSinglePuts);
     }
 
@@ -109,6 +112,10 @@ final class PartitionWriteQueue {
         if (!lightWorkspace) {
             deferredPuts.requireCapacity(documentKey);
         }
+    }
+
+    boolean canEncodeEdits() {
+        return !encoder.isSuspended();
     }
 
     synchronized void addWrite(PendingWrite write) {
@@ -147,6 +154,54 @@ final class PartitionWriteQueue {
         for (PendingWrite write : removeExpiredWrites()) {
             write.completeWithFailure(createExpiryFailure());
         }
+        if (!tryEncodeEdits()) {
+            sendEncodedWrites();
+        }
+    }
+
+    /** Returns true if it has started to encode the queued edits. The other writes wait for that, to share their request. */
+    private boolean tryEncodeEdits() {
+        List<PendingWrite> writes = new ArrayList<>();
+        List<EditEncoder.Edit> edits = new ArrayList<>();
+        synchronized (this) {
+            if (encoding || holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
+                return false;
+            }
+            for (PendingWrite write : singleWrites) {
+                EditEncoder.Edit edit = write.findUnencodedEdit();
+                if (edit != null) {
+                    writes.add(write);
+                    edits.add(edit);
+                }
+            }
+            if (edits.isEmpty()) {
+                return false;
+            }
+            encoding = true;
+        }
+        flusher.recordSentRequest();
+        encoder.encodeEdits(edits).whenComplete((operations, failure) -> {
+            if (failure != null) {
+                context.environment().halt("cannot encode edits: partitionId=" + route.getPartitionId(), failure);
+            }
+            synchronized (this) {
+                for (int index = 0; index < writes.size(); index++) {
+                    writes.get(index).setEncodedEdit(operations.get(index));
+                }
+                encoding = false;
+            }
+            sendEncodedWrites();
+            flusher.recordFinishedRequest();
+            requestFlush();
+        });
+        return true;
+    }
+
+    private boolean hasEncodedSingleWrite() {
+        return !singleWrites.isEmpty() && singleWrites.getFirst().findUnencodedEdit() == null;
+    }
+
+    private void sendEncodedWrites() {
         for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
             sendWrites(writes);
         }
@@ -183,12 +238,12 @@ final class PartitionWriteQueue {
         if (holding || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT) {
             return List.of();
         }
-        boolean bulk = singleWrites.isEmpty();
+        boolean bulk = !hasEncodedSingleWrite();
         List<PendingWrite> writes = new ArrayList<>();
         int sizeBytes = 0;
         int operationCount = 0;
         while (sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
-            PendingWrite write = bulk ? bulkWrites.pollWrite() : singleWrites.poll();
+            PendingWrite write = bulk ? bulkWrites.pollWrite() : hasEncodedSingleWrite() ? singleWrites.poll() : null;
             if (write == null) {
                 break;
             }

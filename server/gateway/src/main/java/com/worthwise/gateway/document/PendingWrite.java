@@ -32,14 +32,39 @@ final class PendingWrite {
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
     private @Nullable String unknownOutcomeCause;
 
+    /** Not null if the only operation is a put whose text the queue encodes. A refused delta needs that text again. */
+    private EditEncoder.@Nullable Edit edit;
+
+    private boolean editEncoded;
+
     PendingWrite(List<WriteOperation> operations, long deadlineMillis) {
+        this(operations, null, deadlineMillis);
+    }
+
+    PendingWrite(EditEncoder.Edit edit, long deadlineMillis) {
+        this(List.of(edit.operation()), edit, deadlineMillis);
+    }
+
+    private PendingWrite(List<WriteOperation> operations, EditEncoder.@Nullable Edit edit, long deadlineMillis) {
+        this.edit = edit;
         this.operations = operations;
         this.deadlineMillis = deadlineMillis;
-        int totalBytes = 0;
+        // Text compresses to under a half.
+        int totalBytes = edit == null ? 0 : edit.text().length / 2;
         for (WriteOperation operation : operations) {
             totalBytes += (int) HeapSizes.estimateBytes(operation);
         }
         sizeBytes = totalBytes;
+    }
+
+    /** Returns null once the write can be sent. */
+    EditEncoder.@Nullable Edit findUnencodedEdit() {
+        return editEncoded ? null : edit;
+    }
+
+    void setEncodedEdit(WriteOperation operation) {
+        operations = List.of(operation);
+        editEncoded = true;
     }
 
     List<WriteOperation> getOperations() {
@@ -74,6 +99,10 @@ final class PendingWrite {
 
     /** Makes each put a new page, which the log applies whatever page it has. */
     void forbidDeltas() {
+        if (edit != null) {
+            edit = new EditEncoder.Edit(edit.operation(), edit.text(), false);
+            editEncoded = false;
+        }
         operations = operations.stream().map(TextDeltas::forbidDelta).toList();
     }
 

@@ -36,9 +36,13 @@ public final class WriteApi {
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
         ByteString key = request.createDocumentKey();
         writer.requirePutCapacity(key, request.getAdmission().isLightWorkspace());
-        WriteOperation operation = parseFields(request).buildPut(key);
+        OperationFields fields = parseFields(request);
+        WriteOperation operation = fields.buildPutWithoutText(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
-        return writer.writeOperation(operation)
+        CompletableFuture<Long> written = fields.mayBecomeDelta(operation) && writer.encodesEdit(operation, fields.getText().length)
+                ? writer.writeEdit(new EditEncoder.Edit(operation, fields.getText(), true))
+                : writer.writeOperation(fields.addText(operation));
+        return written
                 .thenApply(version ->
                         createResponse(version, "{\"version\":" + version + ",\"chunk_count\":" + chunkCount + "}"));
     }

@@ -1,5 +1,7 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
@@ -40,6 +42,11 @@ final class WriteFlusher {
     /** Call it before the writes of the request complete. */
     synchronized void recordFinishedRequest() {
         inFlightRequestCount--;
+    }
+
+    /** Returns true if rounds are long because of this node's CPU utilization. */
+    boolean isCpuScarce() {
+        return BatchScale.computeFactor(environment.getCpuUtilization()) > 1;
     }
 
     /** See {@link RoundInterval#recordResponseTime}. */

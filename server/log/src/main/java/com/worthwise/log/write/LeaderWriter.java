@@ -1,5 +1,8 @@
 package com.worthwise.log.write;
 
+import com.worthwise.protocol.message.FindBasesRequest;
+import com.worthwise.protocol.message.FindBasesResponse;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -136,6 +139,16 @@ public final class LeaderWriter {
         }
         context.workers().execute(() -> prepareAndQueueWrite(request, response));
         return response;
+    }
+
+    /** Reads the applied rows on a worker. It can throw a definite refusal. */
+    public CompletableFuture<FindBasesResponse> findBases(FindBasesRequest request) {
+        state.getApplied().requireReadable();
+        // The write that follows reports a failed read.
+        return CompletableFuture.supplyAsync(() -> preparer.findBases(request.getDocumentKeysList()), context.workers())
+                .exceptionally(failure -> {
+                    throw new RpcException(RpcStatus.UNAVAILABLE, "cannot read the bases of edits: " + failure.getMessage());
+                });
     }
 
     public void submitReport(ReportBacklogRequest report) {
@@ -430,7 +443,7 @@ public final class LeaderWriter {
         } catch (IndexOutOfBoundsException _) {
             wellFormed = false;
         }
-        if (!wellFormed || operation.getPut().hasDelta()) {
+        if (!wellFormed) {
             throw new RpcException(
                     RpcStatus.REJECTED,
                     "malformed operation: kind=" + operation.getKindCase() + " key=" + KeyRanges.formatKey(key));

@@ -1,5 +1,8 @@
 package com.worthwise.log.write;
 
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.state.Changes;
@@ -27,15 +30,25 @@ final class TextEncoder {
         this.state = state;
     }
 
+    /** Returns the fields of {@code row} that {@link TextDeltas#encodeText} needs, or an empty change if the next put must be a page. */
+    Change describeBase(ByteString key, DocumentRow row) {
+        if (!row.hasHeader() || unappliedPageCounts.containsKey(key) || state.isTextLost(row)) {
+            return Change.getDefaultInstance();
+        }
+        Change.Builder base = Change.newBuilder()
+                .setHeader(DocumentHeader.newBuilder().setChunkList(row.getHeader().getChunkList()))
+                .setTextVersion(row.getTextVersion());
+        return (row.hasDelta() ? base.setDelta(row.getDelta()) : base).build();
+    }
+
     /** Encodes a put of edited text for the stored {@code row}. {@code response} must complete when its outcome is decided. */
     WriteOperation encodePut(WriteOperation operation, DocumentRow row, CompletableFuture<?> response) {
         ByteString key = operation.getKey();
         PutDocument put = operation.getPut();
-        TextDelta delta = row.hasHeader() && !unappliedPageCounts.containsKey(key) && !state.isTextLost(row)
+        Change base = describeBase(key, row);
+        TextDelta delta = base.hasHeader()
                 ? TextDeltas.encodeText(
-                        new PageText(put.getEditedText()),
-                        new ChunkList(put.getHeader().getChunkList()),
-                        Changes.createDocumentChange(key, row))
+                        new PageText(put.getEditedText()), new ChunkList(put.getHeader().getChunkList()), base)
                 : null;
         if (delta != null) {
             return operation.toBuilder().setPut(put.toBuilder().setDelta(delta)).build();

@@ -74,6 +74,10 @@ final class WriteEntry {
         if (!disks.admitsOperation(operation)) {
             return Decision.createResult(Outcome.DISK_FULL, 0);
         }
+        if (operation.getPut().hasDelta() && prepared.textStatus().lost()) {
+            // The text was lost after the gateway had asked for it.
+            return Decision.createResult(Outcome.BASE_REPLACED, 0);
+        }
         Decision decision = transaction.evaluateOperation(operation, prepared.textStatus());
         Outcome refusal = reservation.admitOperation(operation, decision, deferrable);
         if (refusal != null) {

@@ -1,5 +1,7 @@
 package com.worthwise.log.write;
 
+import com.worthwise.protocol.message.FindBasesResponse;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.log.evaluation.TextStatus;
 import com.worthwise.log.message.DocumentRow;
@@ -61,6 +63,18 @@ public final class WritePreparer {
         }
         memory.chargeBytes(keptBytes, response);
         return prepared;
+    }
+
+    /** Blocks on the disk. The documents beyond a request's {@link RowBudget} get no base. */
+    FindBasesResponse findBases(List<ByteString> documentKeys) {
+        FindBasesResponse.Builder response = FindBasesResponse.newBuilder();
+        RowBudget budget = new RowBudget();
+        for (ByteString key : documentKeys) {
+            ByteString row = budget.hasCapacity(key) ? state.readStoredRow(key) : ByteString.EMPTY;
+            budget.chargeRow(key, row.size());
+            response.addBases(encoder.describeBase(key, LogTables.decodeDocument(row)));
+        }
+        return response.build();
     }
 
     private PreparedWrite.Operation prepareOperation(

@@ -1,5 +1,10 @@
 package com.worthwise.system.api;
 
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.WriteRequest;
+
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -21,9 +26,10 @@ class TextDeltaSimulationTest {
     private static final String COLLIDING_FORMAT = "%dxxxAaad" + "x".repeat(120) + "%dxxx:-tZ" + "x".repeat(540);
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void concurrentEditsAndRebuiltReplicasKeepTheExactText(long seed) {
+    @CsvSource({"1,0", "2,0", "3,0", "4,1", "5,1"})
+    void concurrentEditsAndRebuiltReplicasKeepTheExactText(long seed, double cpuUtilization) {
         SimulatedApi api = new SimulatedApi(seed, Map.of());
+        api.simulation.setCpuUtilization(cpuUtilization);
         TestWorkspace workspace = api.workspace;
         SplittableRandom random = new SplittableRandom(seed);
         List<String> paragraphs =
@@ -66,6 +72,37 @@ class TextDeltaSimulationTest {
                     .containsExactlyInAnyOrderElementsOf(paragraphs);
         }
         workspace.verifyStores();
+    }
+
+    @Test
+    void busyGatewaySendsOnlyTheNewChunksUnlessTheirBaseIsReplaced() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        api.simulation.setCpuUtilization(1);
+        String text = TestWorkspace.createPage("base", PARAGRAPH_COUNT);
+        api.workspace.putText("page", text);
+        api.waitUntilSettled();
+        List<PutDocument.TextCase> sentTexts = new ArrayList<>();
+        List<Runnable> heldDeltas = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof WriteRequest request && request.getOperations(0).hasPut()) {
+                sentTexts.add(request.getOperations(0).getPut().getTextCase());
+                if (sentTexts.size() == 2) {
+                    heldDeltas.add(() -> deliver.accept(request));
+                    return;
+                }
+            }
+            deliver.accept(message.payload());
+        });
+
+        api.workspace.putText("page", text + " first");
+        CompletableFuture<Reply> put = startPut(api, text + " second");
+        api.simulation.runFor(Duration.ofMillis(20));
+        api.client.waitForReply(api.client.startRequest("DELETE", api.workspace.getDocumentPath("page"), "")).requireSuccess();
+        heldDeltas.forEach(Runnable::run);
+        api.client.waitForReply(put).requireSuccess();
+
+        assertThat(sentTexts).containsExactly(PutDocument.TextCase.DELTA, PutDocument.TextCase.DELTA, PutDocument.TextCase.PAGE_TEXT);
+        assertThat(api.workspace.getDocument("page").requireSuccess().path("text").asText()).isEqualTo(text + " second");
     }
 
     @Test
