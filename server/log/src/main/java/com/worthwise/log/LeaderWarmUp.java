@@ -31,7 +31,12 @@ import org.slf4j.LoggerFactory;
 final class LeaderWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWarmUp.class);
     private static final int CHANGE_COUNT = 16_000;
-    private static final int CHANGES_PER_ROUND = 8;
+
+    /** A busy node applies few but large entries, so smaller rounds would prolong the warm-up to over a minute. */
+    private static final int CHANGES_PER_ROUND = 64;
+
+    /** An entry with this many changes shows that the node is busy. */
+    private static final int MIN_ENTRY_CHANGE_COUNT = 8;
     /** A node is busy once it has followed this many changes in one window. */
     private static final int MIN_WINDOW_CHANGE_COUNT = 200;
 
@@ -84,7 +89,7 @@ final class LeaderWarmUp {
             windowIndex = currentIndex;
         }
         windowChangeCount += changeCount;
-        return changeCount >= CHANGES_PER_ROUND
+        return changeCount >= MIN_ENTRY_CHANGE_COUNT
                 || Math.max(windowChangeCount, previousWindowChangeCount) >= MIN_WINDOW_CHANGE_COUNT;
     }
 
