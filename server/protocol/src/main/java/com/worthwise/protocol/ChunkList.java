@@ -89,6 +89,32 @@ public final class ChunkList {
         return new ChunkList(UnsafeByteOperations.unsafeWrap(entries.array(), 0, entries.position()));
     }
 
+    /** Returns true if the entry at {@code chunkIndex} is that of {@code other} at {@code otherIndex}, {@code shiftBytes} later in the text. */
+    public boolean hasShiftedEntry(int chunkIndex, ChunkList other, int otherIndex, int shiftBytes) {
+        return getStartByte(chunkIndex) == other.getStartByte(otherIndex) + shiftBytes
+                && getLengthBytes(chunkIndex) == other.getLengthBytes(otherIndex)
+                && getHash(chunkIndex).equals(other.getHash(otherIndex));
+    }
+
+    public ByteString sliceEntries(int startIndex, int endIndex) {
+        return bytes.substring(startIndex * ENTRY_BYTES, endIndex * ENTRY_BYTES);
+    }
+
+    /** Returns a new list: the first {@code prefixCount} entries, {@code middle}, and the last {@code suffixCount} moved by {@code shiftBytes}. */
+    public ByteString spliceEntries(int prefixCount, ByteString middle, int suffixCount, int shiftBytes) {
+        int suffixBytes = suffixCount * ENTRY_BYTES;
+        int suffixOffset = prefixCount * ENTRY_BYTES + middle.size();
+        byte[] entries = new byte[suffixOffset + suffixBytes];
+        buffer.get(0, entries, 0, prefixCount * ENTRY_BYTES);
+        middle.copyTo(entries, prefixCount * ENTRY_BYTES);
+        buffer.get(buffer.limit() - suffixBytes, entries, suffixOffset, suffixBytes);
+        ByteBuffer view = ByteBuffer.wrap(entries);
+        for (int offset = suffixOffset + START_OFFSET; offset < entries.length; offset += ENTRY_BYTES) {
+            view.putInt(offset, view.getInt(offset) + shiftBytes);
+        }
+        return UnsafeByteOperations.unsafeWrap(entries);
+    }
+
     public ByteString toBytes() {
         return bytes;
     }

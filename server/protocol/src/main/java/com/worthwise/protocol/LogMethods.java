@@ -1,8 +1,5 @@
 package com.worthwise.protocol;
 
-import com.worthwise.protocol.message.FindBasesRequest;
-import com.worthwise.protocol.message.FindBasesResponse;
-
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -14,6 +11,8 @@ import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
+import com.worthwise.protocol.message.FindBasesRequest;
+import com.worthwise.protocol.message.FindBasesResponse;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.GetDocumentRequest;
 import com.worthwise.protocol.message.GetDocumentResponse;

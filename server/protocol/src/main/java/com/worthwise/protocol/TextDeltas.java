@@ -99,8 +99,7 @@ public final class TextDeltas {
                 offsets.putInt(-1);
             }
         }
-        if (copiedBytes == 0
-                || Math.max(textLength, baseBytes) - copiedBytes > getMaxChangedBytes(textLength)) {
+        if (copiedBytes == 0 || Math.max(textLength, baseBytes) - copiedBytes > getMaxChangedBytes(textLength)) {
             return null;
         }
         ByteBuffer literals = ByteBuffer.allocate(textLength - copiedBytes);

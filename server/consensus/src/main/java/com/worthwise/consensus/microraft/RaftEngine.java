@@ -475,7 +475,10 @@ public final class RaftEngine {
         @Override
         public void schedule(Runnable task, long delay, TimeUnit timeUnit) {
             if (task instanceof LeaderBackoffResetTask) {
-                context.loop().schedule(BACKOFF_ROUND.multipliedBy(context.host().computeIntervalFactor()), () -> runTask(task));
+                context.loop()
+                        .schedule(
+                                BACKOFF_ROUND.multipliedBy(context.host().computeIntervalFactor()),
+                                () -> runTask(task));
             } else if (task instanceof PreVoteTimeoutTask || task instanceof LeaderElectionTimeoutTask) {
                 elections.scheduleRetry();
             }

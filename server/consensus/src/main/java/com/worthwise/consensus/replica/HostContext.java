@@ -1,13 +1,12 @@
 package com.worthwise.consensus.replica;
 
-import com.worthwise.runtime.timing.BatchScale;
-
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
+import com.worthwise.runtime.timing.BatchScale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;

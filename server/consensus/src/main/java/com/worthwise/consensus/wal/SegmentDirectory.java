@@ -1,9 +1,8 @@
 package com.worthwise.consensus.wal;
 
-import com.worthwise.runtime.disk.DiskFile;
-
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.disk.Disk;
+import com.worthwise.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +25,9 @@ final class SegmentDirectory {
     private final Disk disk;
     private final WalManifest manifest;
     private final int maxSpareCount;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES + DiskFile.BLOCK_BYTES).alignedSlice(DiskFile.BLOCK_BYTES).slice(0, BUFFER_BYTES);
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES + DiskFile.BLOCK_BYTES)
+            .alignedSlice(DiskFile.BLOCK_BYTES)
+            .slice(0, BUFFER_BYTES);
     private final Deque<String> sparePaths = new ArrayDeque<>();
     private long firstNumber = 1;
     private long lastNumber;

@@ -1,7 +1,5 @@
 package com.worthwise.consensus.wal;
 
-import com.worthwise.runtime.timing.BatchScale;
-
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
@@ -10,6 +8,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.PendingOperations;
+import com.worthwise.runtime.timing.BatchScale;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +44,6 @@ public final class WriteAheadLog {
 
     /** Small commands can use all but this share of the reserved space. */
     private static final int MIN_FREE_DIVISOR = 32;
-
 
     /** While the CPU is scarce, a sync waits for a multiple of this, so that it covers the entries of all groups in a round of writes. */
     private static final Duration SYNC_LINGER = Duration.ofNanos(750_000);

@@ -1,15 +1,14 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FindBasesRequest;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
-
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PageText;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -55,7 +54,8 @@ final class EditEncoder {
         List<CompletableFuture<List<WriteOperation>>> parts = new ArrayList<>();
         for (int start = 0; start < edits.size(); start += MAX_KEY_COUNT) {
             List<Edit> part = edits.subList(start, Math.min(edits.size(), start + MAX_KEY_COUNT));
-            parts.add(findBases(part).thenApplyAsync(bases -> encodePart(part, bases), environment.getWorkerExecutor()));
+            parts.add(
+                    findBases(part).thenApplyAsync(bases -> encodePart(part, bases), environment.getWorkerExecutor()));
         }
         return Futures.collectResults(parts).thenApply(results -> {
             List<WriteOperation> operations = new ArrayList<>(edits.size());
@@ -95,7 +95,8 @@ final class EditEncoder {
     private static WriteOperation encodeEdit(Edit edit, @Nullable Change base) {
         PutDocument.Builder put = edit.operation().getPut().toBuilder();
         TextDelta delta = edit.deltaAllowed() && base != null && base.hasHeader()
-                ? TextDeltas.encodeText(edit.text(), new ChunkList(put.getHeader().getChunkList()), base)
+                ? TextDeltas.encodeText(
+                        edit.text(), new ChunkList(put.getHeader().getChunkList()), base)
                 : null;
         if (delta != null) {
             put.setDelta(delta);

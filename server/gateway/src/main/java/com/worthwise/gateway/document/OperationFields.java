@@ -85,7 +85,8 @@ final class OperationFields {
 
     WriteOperation buildPutWithoutText(ByteString documentKey) {
         PutDocument.Builder put = PutDocument.newBuilder()
-                .setHeader(createHeader().setChunkList(Chunker.splitText(getText()).toBytes()));
+                .setHeader(
+                        createHeader().setChunkList(Chunker.splitText(getText()).toBytes()));
         if (readers != null) {
             put.setReaders(readers);
         }

@@ -1,7 +1,6 @@
 package com.worthwise.gateway.document;
 
 import com.worthwise.runtime.timing.BatchScale;
-
 import java.time.Duration;
 
 /**
@@ -36,7 +35,9 @@ final class RoundInterval {
     }
 
     synchronized long computeNanos() {
-        double requiredNanos = Math.max((double) (BatchScale.computeFactor(cpuUtilization) * maxNanos) / BatchScale.MAX_FACTOR, RESPONSE_TIME_FACTOR * medianResponseNanos);
+        double requiredNanos = Math.max(
+                (double) (BatchScale.computeFactor(cpuUtilization) * maxNanos) / BatchScale.MAX_FACTOR,
+                RESPONSE_TIME_FACTOR * medianResponseNanos);
         long intervalNanos = minNanos;
         while (intervalNanos < requiredNanos && intervalNanos < maxNanos) {
             intervalNanos *= 2;

@@ -39,12 +39,12 @@ public final class WriteApi {
         OperationFields fields = parseFields(request);
         WriteOperation operation = fields.buildPutWithoutText(key);
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
-        CompletableFuture<Long> written = fields.mayBecomeDelta(operation) && writer.encodesEdit(operation, fields.getText().length)
-                ? writer.writeEdit(new EditEncoder.Edit(operation, fields.getText(), true))
-                : writer.writeOperation(fields.addText(operation));
-        return written
-                .thenApply(version ->
-                        createResponse(version, "{\"version\":" + version + ",\"chunk_count\":" + chunkCount + "}"));
+        CompletableFuture<Long> written =
+                fields.mayBecomeDelta(operation) && writer.encodesEdit(operation, fields.getText().length)
+                        ? writer.writeEdit(new EditEncoder.Edit(operation, fields.getText(), true))
+                        : writer.writeOperation(fields.addText(operation));
+        return written.thenApply(
+                version -> createResponse(version, "{\"version\":" + version + ",\"chunk_count\":" + chunkCount + "}"));
     }
 
     public CompletableFuture<HttpResponse> patchDocument(ApiRequest request) {

@@ -1,9 +1,8 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.runtime.timing.BatchScale;
-
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.timing.BatchScale;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -11,7 +11,8 @@ final class RoundIntervalTest {
     private final RoundInterval interval = new RoundInterval(Duration.ofMillis(40));
 
     @ParameterizedTest
-    @CsvSource({"0.05, 2, 5", "0.45, 2, 10", "0.55, 2, 20", "0.9, 2, 40", "0.05, 5, 10", "0.05, 10, 20", "0.05, 900, 40"})
+    @CsvSource({"0.05, 2, 5", "0.45, 2, 10", "0.55, 2, 20", "0.9, 2, 40", "0.05, 5, 10", "0.05, 10, 20", "0.05, 900, 40"
+    })
     void intervalGrowsWithTheLoad(double cpuUtilization, int responseMillis, int expectedMillis) {
         interval.setCpuUtilization(cpuUtilization);
         recordResponses(200, responseMillis);

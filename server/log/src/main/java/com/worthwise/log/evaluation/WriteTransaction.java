@@ -9,6 +9,7 @@ import com.worthwise.log.message.WorkspaceUpdate;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.LogTables;
+import com.worthwise.log.state.PreviousChunks;
 import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
@@ -187,16 +188,14 @@ public final class WriteTransaction {
                         .getHeader()
                         .getTitle()
                         .equals(row.getHeader().getTitle()));
-        boolean keepsChunkList = previous.getChunkList().equals(row.getHeader().getChunkList());
         RowChange.Builder encoded = RowChange.newBuilder()
                 .setKey(change.key())
                 .setVersion(row.getVersion())
                 .setRow(UnsafeByteOperations.unsafeWrap(LogTables.encodeDocument(row)))
                 .setUsesLiterals(row.hasDelta())
-                .setPrevious(keepsChunkList ? previous.clearChunkList() : previous)
-                .setKeepsChunkList(keepsChunkList)
                 .setPreviousLost(change.previous().getLost() || change.previousTextLost())
                 .setFollowsWorkspaceDeletion(change.previous().getVersion() == 0 && workspace.getDeletedVersion() != 0);
+        PreviousChunks.encodePrevious(encoded, previous, row.getHeader().getChunkList());
         Optional.ofNullable(change.newText().page()).ifPresent(encoded::setPageText);
         Optional.ofNullable(change.newText().literals()).ifPresent(encoded::setLiterals);
         return encoded.build();

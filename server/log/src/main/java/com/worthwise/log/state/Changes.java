@@ -118,10 +118,8 @@ public final class Changes {
                 change.getKey(), LogTables.decodeDocument(change.getRow()), StoredText.NONE.applyChange(change));
         // A store can have a lost document or its tombstone, so it must read what it replaces.
         if (!change.getPreviousLost()) {
-            // A store caches the chunk list, which as a slice would retain the whole entry.
-            ByteString chunkList = change.getKeepsChunkList()
-                    ? document.getHeader().getChunkList()
-                    : ByteString.copyFrom(change.getPrevious().getChunkList().asReadOnlyByteBuffer());
+            ByteString chunkList =
+                    PreviousChunks.decodeChunkList(change, document.getHeader().getChunkList());
             document.setPrevious(change.getPrevious().toBuilder().setChunkList(chunkList));
         }
         return document.build();

@@ -1,9 +1,8 @@
 package com.worthwise.log.write;
 
-import com.worthwise.runtime.timing.BatchScale;
-
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
+import com.worthwise.runtime.timing.BatchScale;
 import java.time.Duration;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package com.worthwise.log.write;
 
-import com.worthwise.protocol.message.FindBasesRequest;
-import com.worthwise.protocol.message.FindBasesResponse;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -16,6 +13,8 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.FindBasesRequest;
+import com.worthwise.protocol.message.FindBasesResponse;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.WriteOperation;
@@ -147,7 +146,8 @@ public final class LeaderWriter {
         // The write that follows reports a failed read.
         return CompletableFuture.supplyAsync(() -> preparer.findBases(request.getDocumentKeysList()), context.workers())
                 .exceptionally(failure -> {
-                    throw new RpcException(RpcStatus.UNAVAILABLE, "cannot read the bases of edits: " + failure.getMessage());
+                    throw new RpcException(
+                            RpcStatus.UNAVAILABLE, "cannot read the bases of edits: " + failure.getMessage());
                 });
     }
 

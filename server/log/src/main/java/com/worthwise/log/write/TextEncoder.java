@@ -1,15 +1,13 @@
 package com.worthwise.log.write;
 
-import com.worthwise.protocol.message.Change;
-import com.worthwise.protocol.message.DocumentHeader;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
-import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
@@ -36,7 +34,8 @@ final class TextEncoder {
             return Change.getDefaultInstance();
         }
         Change.Builder base = Change.newBuilder()
-                .setHeader(DocumentHeader.newBuilder().setChunkList(row.getHeader().getChunkList()))
+                .setHeader(
+                        DocumentHeader.newBuilder().setChunkList(row.getHeader().getChunkList()))
                 .setTextVersion(row.getTextVersion());
         return (row.hasDelta() ? base.setDelta(row.getDelta()) : base).build();
     }
@@ -48,7 +47,9 @@ final class TextEncoder {
         Change base = describeBase(key, row);
         TextDelta delta = base.hasHeader()
                 ? TextDeltas.encodeText(
-                        new PageText(put.getEditedText()), new ChunkList(put.getHeader().getChunkList()), base)
+                        new PageText(put.getEditedText()),
+                        new ChunkList(put.getHeader().getChunkList()),
+                        base)
                 : null;
         if (delta != null) {
             return operation.toBuilder().setPut(put.toBuilder().setDelta(delta)).build();

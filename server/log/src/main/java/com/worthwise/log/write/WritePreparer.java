@@ -1,7 +1,5 @@
 package com.worthwise.log.write;
 
-import com.worthwise.protocol.message.FindBasesResponse;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.log.evaluation.TextStatus;
 import com.worthwise.log.message.DocumentRow;
@@ -9,6 +7,7 @@ import com.worthwise.log.state.Changes;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.FindBasesResponse;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.ArrayList;

@@ -1,13 +1,12 @@
 package com.worthwise.storage.file;
 
-import java.nio.file.Files;
-
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.PendingOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +87,8 @@ final class LocalFile implements DiskFile {
     @Override
     public synchronized void bypassPageCache() {
         try {
-            if (directWriteChannel == null && BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+            if (directWriteChannel == null
+                    && BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
                 directWriteChannel = DirectDescriptor.tryOpenChannel(channel, StandardOpenOption.WRITE);
             }
         } catch (IOException | UnsupportedOperationException _) {

@@ -104,7 +104,9 @@ final class TypingCoalescer {
                 continue;
             }
             // A chunk that is evicted and becomes resident again is not held twice.
-            revisions.put(key, new Revision(revision.saveMillis(), revision.saveCount(), revision.intervalEndMillis(), false));
+            revisions.put(
+                    key,
+                    new Revision(revision.saveMillis(), revision.saveCount(), revision.intervalEndMillis(), false));
             if (chunk.getText() != null) {
                 // This releases the feed's buffer.
                 chunk.getText().decompressText();

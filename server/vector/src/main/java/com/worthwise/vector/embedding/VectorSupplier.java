@@ -273,7 +273,8 @@ public final class VectorSupplier {
         }
         for (VectorSink.ChunkVector vector : vectors) {
             if (vector.retryCause() == null && vector.chunk().isPending()) {
-                recentVectors.putCode(vector.chunk().getWorkspaceKey(), vector.chunk().getHash(), vector.code());
+                recentVectors.putCode(
+                        vector.chunk().getWorkspaceKey(), vector.chunk().getHash(), vector.code());
             }
         }
         if (!vectors.isEmpty()) {

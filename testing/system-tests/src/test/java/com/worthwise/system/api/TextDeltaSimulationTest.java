@@ -1,12 +1,9 @@
 package com.worthwise.system.api;
 
-import com.worthwise.protocol.message.PutDocument;
-import com.worthwise.protocol.message.WriteRequest;
-
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits of a few paragraphs, which the log and the text store hold as deltas. */
@@ -84,7 +82,8 @@ class TextDeltaSimulationTest {
         List<PutDocument.TextCase> sentTexts = new ArrayList<>();
         List<Runnable> heldDeltas = new ArrayList<>();
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof WriteRequest request && request.getOperations(0).hasPut()) {
+            if (message.payload() instanceof WriteRequest request
+                    && request.getOperations(0).hasPut()) {
                 sentTexts.add(request.getOperations(0).getPut().getTextCase());
                 if (sentTexts.size() == 2) {
                     heldDeltas.add(() -> deliver.accept(request));
@@ -97,12 +96,21 @@ class TextDeltaSimulationTest {
         api.workspace.putText("page", text + " first");
         CompletableFuture<Reply> put = startPut(api, text + " second");
         api.simulation.runFor(Duration.ofMillis(20));
-        api.client.waitForReply(api.client.startRequest("DELETE", api.workspace.getDocumentPath("page"), "")).requireSuccess();
+        api.client
+                .waitForReply(api.client.startRequest("DELETE", api.workspace.getDocumentPath("page"), ""))
+                .requireSuccess();
         heldDeltas.forEach(Runnable::run);
         api.client.waitForReply(put).requireSuccess();
 
-        assertThat(sentTexts).containsExactly(PutDocument.TextCase.DELTA, PutDocument.TextCase.DELTA, PutDocument.TextCase.PAGE_TEXT);
-        assertThat(api.workspace.getDocument("page").requireSuccess().path("text").asText()).isEqualTo(text + " second");
+        assertThat(sentTexts)
+                .containsExactly(
+                        PutDocument.TextCase.DELTA, PutDocument.TextCase.DELTA, PutDocument.TextCase.PAGE_TEXT);
+        assertThat(api.workspace
+                        .getDocument("page")
+                        .requireSuccess()
+                        .path("text")
+                        .asText())
+                .isEqualTo(text + " second");
     }
 
     @Test
