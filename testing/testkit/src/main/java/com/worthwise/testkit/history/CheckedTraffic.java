@@ -1,5 +1,7 @@
 package com.worthwise.testkit.history;
 
+import com.worthwise.testkit.workload.TextGenerator;
+
 import com.worthwise.client.model.SearchMode;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
@@ -61,7 +63,7 @@ public final class CheckedTraffic {
             this(writesPerSecond, searchesPerSecond, medianParagraphCount, workspaceDeletionRate, true);
         }
 
-        /** For a workspace that is much larger than its tracked documents. */
+        /** For a workspace that is much larger than its tracked documents. Three in four searches are then hybrid, with 4 to 30 words. */
         public Shape withoutExactSearches() {
             return new Shape(writesPerSecond, searchesPerSecond, medianParagraphCount, workspaceDeletionRate, false);
         }
@@ -196,7 +198,11 @@ public final class CheckedTraffic {
         if (random.nextInt(20) == 0) {
             probe = probe.withMinVersion(document.getLatestVersion());
         }
-        if (shape.exactSearches && ++searchCount % REPETITION_INTERVAL == 0) {
+        boolean repeated = ++searchCount % REPETITION_INTERVAL == 0;
+        if (!shape.exactSearches && !repeated) {
+            probe = probe.withRanking(SearchMode.HYBRID, 0)
+                    .withQuery(TextGenerator.selectWords(probe.query(), random.nextInt(4, 31), random));
+        } else if (shape.exactSearches && repeated) {
             trackOperation(client.runSearch(probe.withRanking(
                     searchCount % (2 * REPETITION_INTERVAL) == 0 ? SearchMode.KEYWORD : SearchMode.HYBRID,
                     Math.floorMod(chunkSelector, 3))));

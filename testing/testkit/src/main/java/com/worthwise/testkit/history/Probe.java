@@ -39,6 +39,12 @@ public record Probe(
                 document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
     }
 
+    /** Only for a search that is not exact, because {@code query} need not be the text of a chunk. */
+    Probe withQuery(String query) {
+        return new Probe(
+                document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);
+    }
+
     public Probe withExact(boolean exact) {
         return new Probe(
                 document, query, topK, userIndex, group, exact, minVersion, timeoutMillis, mode, maxHitsPerDocument);

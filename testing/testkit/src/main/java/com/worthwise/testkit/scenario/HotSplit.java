@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One workspace grows to 60 million chunks, at scale 1, while it takes 2,000 writes and 100 searches a second. After each
+ * One workspace grows to 60 million chunks, at scale 1, while it takes 2,000 writes and about 260 searches a second, most of them hybrid. After each
  * quarter of the growth all three stores are split inside it, besides any automatic splits.
  */
 final class HotSplit implements Scenario {
