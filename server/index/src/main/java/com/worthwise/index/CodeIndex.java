@@ -43,6 +43,8 @@ public final class CodeIndex implements AutoCloseable {
     /** A filter that passes at most this many entries gets a scan of all of them. */
     private static final int MAX_EXHAUSTIVE_COUNT = 1024;
 
+    private static final int PREFETCHED_DOCUMENT_COUNT = 128;
+
     private final int probingThreshold;
 
     /** Shared by the files, so that a rebuild reuses the memory that it frees. */
@@ -316,10 +318,10 @@ public final class CodeIndex implements AutoCloseable {
                 return;
             }
         }
-        BitSet primaryIds = new BitSet();
-        int entryCount = collectPrimaryIds(documents, fileGeneration, primaryIds);
+        long[] primaryBits = new long[Math.ceilDiv(file.codebook.centroids.getCount(), Long.SIZE)];
+        int entryCount = collectPrimaryIds(documents, fileGeneration, primaryBits);
         if (entryCount > 0) {
-            new InvertedFileSearch(file, listIds(primaryIds), scorer, documents, Selectivity.LOCALIZED, collector)
+            new InvertedFileSearch(file, listIds(BitSet.valueOf(primaryBits)), scorer, documents, Selectivity.LOCALIZED, collector)
                     .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, workspaceShare, sampleShare);
         }
     }
@@ -344,23 +346,28 @@ public final class CodeIndex implements AutoCloseable {
         Arrays.fill(files, null);
     }
 
-    /** Sets the primary centroid of each entry of {@code documents} in one file, and returns the number of those entries. */
-    private int collectPrimaryIds(DocumentSet documents, int fileGeneration, BitSet centroidIds) {
+    /** Sets the bit of the primary centroid of each entry of {@code documents} in one file, and returns the number of those entries. */
+    private int collectPrimaryIds(DocumentSet documents, int fileGeneration, long[] centroidBits) {
         int entryCount = 0;
-        int[] documentIds = documents.streamDocumentIds().toArray();
-        // This short loop lets the cache misses of many documents overlap.
-        long[][] entriesByMatch = new long[documentIds.length][];
-        int matchCount = 0;
-        for (int documentId : documentIds) {
-            long[] entries = getEntries(documentId);
-            entriesByMatch[matchCount] = entries;
-            matchCount += entries.length > 0 ? 1 : 0;
-        }
-        for (int match = 0; match < matchCount; match++) {
-            for (long entry : entriesByMatch[match]) {
-                if (getGeneration(entry) == fileGeneration) {
-                    centroidIds.set(InvertedFile.getPrimaryId((int) entry));
-                    entryCount++;
+        int[] documentIds = documents.listDocumentIds();
+        Prefetcher prefetcher = new Prefetcher();
+        for (int start = 0; start < documentIds.length; start += PREFETCHED_DOCUMENT_COUNT) {
+            int end = Math.min(documentIds.length, start + PREFETCHED_DOCUMENT_COUNT);
+            // These short loops let the cache misses of many documents overlap.
+            for (int index = start; index < end; index++) {
+                prefetcher.consumeValue(getEntries(documentIds[index]).length);
+            }
+            for (int index = start; index < end; index++) {
+                long[] entries = getEntries(documentIds[index]);
+                prefetcher.consumeValue(entries.length == 0 ? 0 : entries[entries.length - 1]);
+            }
+            for (int index = start; index < end; index++) {
+                for (long entry : getEntries(documentIds[index])) {
+                    if (getGeneration(entry) == fileGeneration) {
+                        int centroidId = InvertedFile.getPrimaryId((int) entry);
+                        centroidBits[centroidId >> 6] |= 1L << centroidId;
+                        entryCount++;
+                    }
                 }
             }
         }

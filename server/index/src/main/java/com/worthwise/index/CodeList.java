@@ -97,15 +97,14 @@ final class CodeList {
         return NativeMemory.ALL.get(INT, getDocumentAddress(capacity + position));
     }
 
-    /** Returns the start of the first group from {@code start} on that has a posting of {@code documents}, or {@code end}. */
-    int findMatchingGroup(int start, int end, DocumentSet documents) {
-        long firstAddress = getDocumentAddress(0);
-        for (int position = start; position < end; position++) {
-            if (documents.containsDocument(NativeMemory.ALL.get(INT, firstAddress + (long) position * Integer.BYTES))) {
-                return position & -Kernels.GROUP_SIZE;
-            }
+    /** Returns one bit for each of the {@code count} postings from {@code start} on, which is set if {@code documents} has its document. */
+    int computeMatchMask(int start, int count, DocumentSet documents) {
+        long firstAddress = getDocumentAddress(start);
+        int mask = 0;
+        for (int index = 0; index < count; index++) {
+            mask |= documents.getBit(NativeMemory.ALL.get(INT, firstAddress + (long) index * Integer.BYTES)) << index;
         }
-        return end;
+        return mask;
     }
 
     /** The fields that a scan reads can lie in two cache lines. */

@@ -103,7 +103,12 @@ public final class DocumentSet {
     }
 
     public boolean containsDocument(int documentId) {
-        return (words[documentId >> 6] & (1L << documentId)) != 0;
+        return getBit(documentId) != 0;
+    }
+
+    /** Returns 1 if the set has {@code documentId}, and otherwise 0, without a branch. */
+    int getBit(int documentId) {
+        return (int) (words[documentId >> 6] >>> documentId) & 1;
     }
 
     int countDocuments() {
@@ -115,6 +120,16 @@ public final class DocumentSet {
             documentCount = count;
         }
         return documentCount;
+    }
+
+    int[] listDocumentIds() {
+        int[] documentIds = new int[countDocuments()];
+        for (int index = 0, count = 0; index < words.length; index++) {
+            for (long remaining = words[index]; remaining != 0; remaining &= remaining - 1) {
+                documentIds[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(remaining);
+            }
+        }
+        return documentIds;
     }
 
     public IntStream streamDocumentIds() {

@@ -29,7 +29,7 @@ final class ListScanner {
         this.documents = documents;
         this.selectivity = selectivity;
         estimator =
-                new PostingEstimator(scorer, planes, selectivity == Selectivity.BROAD ? null : documents, collector);
+                new PostingEstimator(scorer, planes, selectivity == Selectivity.NARROW ? documents : null, collector);
     }
 
     /** {@code start} must be a multiple of the kernels' group size. */
@@ -62,13 +62,7 @@ final class ListScanner {
         }
         prefetcher.readQueuedLines();
         for (int index = 0; index < queuedCount; index++) {
-            CodeList list = lists[index];
-            int end = ends[index];
-            for (int start = list.findMatchingGroup(starts[index], end, documents); start < end; ) {
-                int groupEnd = Math.min(end, start + Kernels.GROUP_SIZE);
-                estimator.queueRange(list, start, groupEnd, centroidScores[index]);
-                start = list.findMatchingGroup(groupEnd, end, documents);
-            }
+            estimator.queueMatches(lists[index], starts[index], ends[index], centroidScores[index], documents);
         }
         queuedCount = 0;
     }

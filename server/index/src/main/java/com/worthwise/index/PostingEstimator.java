@@ -48,9 +48,11 @@ final class PostingEstimator {
     private final int[] groupStarts = new int[PostingBatch.MAX_GROUP_COUNT];
     private final int[] groupRangeIndexes = new int[PostingBatch.MAX_GROUP_COUNT];
 
+    /** One bit for each posting of a group, which is clear if it is beyond its range or fails the filter. */
+    private final byte[] groupMasks = new byte[PostingBatch.MAX_GROUP_COUNT];
+
     // The ranges of those groups.
     private final CodeList[] rangeLists = new CodeList[PostingBatch.MAX_GROUP_COUNT];
-    private final int[] rangeEnds = new int[PostingBatch.MAX_GROUP_COUNT];
     private final float[] rangeScores = new float[PostingBatch.MAX_GROUP_COUNT];
     private int rangeCount;
     private int maxGroupCount = FIRST_GROUP_COUNT;
@@ -108,17 +110,47 @@ final class PostingEstimator {
                 batch.centroidFactors[group] = centroidFactor;
                 groupStarts[group] = start;
                 groupRangeIndexes[group] = rangeCount;
+                groupMasks[group] = (byte) ((1 << Math.min(Kernels.GROUP_SIZE, end - start)) - 1);
                 address += groupBytes;
                 start += Kernels.GROUP_SIZE;
             }
             collector.countScannedCodes(Math.min(start, end) - groupStarts[firstGroup]);
-            rangeLists[rangeCount] = list;
-            rangeEnds[rangeCount] = end;
-            rangeScores[rangeCount++] = centroidScore;
-            batch.groupCount += count;
-            if (batch.groupCount == maxGroupCount) {
-                estimateHeads();
+            finishRange(list, centroidScore, count);
+        }
+    }
+
+    /** The same for the postings of {@code filter}. Whether a group has one is unpredictable, so that takes no branch. */
+    void queueMatches(CodeList list, int rangeStart, int end, float centroidScore, DocumentSet filter) {
+        long centroidFactor = (long) (lengthFactor * centroidScore);
+        long groupBytes = list.getGroupBytes();
+        long address = list.getHeadAddress(rangeStart, 0);
+        for (int start = rangeStart; start < end; ) {
+            int group = batch.groupCount;
+            for (; start < end && group < maxGroupCount; start += Kernels.GROUP_SIZE, address += groupBytes) {
+                int mask = end - start >= Kernels.GROUP_SIZE
+                        ? list.computeMatchMask(start, Kernels.GROUP_SIZE, filter)
+                        : list.computeMatchMask(start, end - start, filter);
+                batch.addresses[group] = address;
+                batch.centroidFactors[group] = centroidFactor;
+                groupStarts[group] = start;
+                groupRangeIndexes[group] = rangeCount;
+                groupMasks[group] = (byte) mask;
+                group += Integer.signum(mask);
             }
+            int count = group - batch.groupCount;
+            if (count > 0) {
+                collector.countScannedCodes(count * Kernels.GROUP_SIZE);
+                finishRange(list, centroidScore, count);
+            }
+        }
+    }
+
+    private void finishRange(CodeList list, float centroidScore, int groupCount) {
+        rangeLists[rangeCount] = list;
+        rangeScores[rangeCount++] = centroidScore;
+        batch.groupCount += groupCount;
+        if (batch.groupCount == maxGroupCount) {
+            estimateHeads();
         }
     }
 
@@ -138,7 +170,8 @@ final class PostingEstimator {
         headQuery.minEstimate = convertThreshold(collector.getMinSampleEstimate());
         KernelSelection.getPostingKernels().estimatePostings(batch, headQuery);
         for (int word = 0; word < batch.matches.length; word++) {
-            for (long remaining = batch.matches[word]; remaining != 0; remaining &= remaining - 1) {
+            long mask = (long) BitPlanes.LONG_VIEW.get(groupMasks, word * Long.BYTES);
+            for (long remaining = batch.matches[word] & mask; remaining != 0; remaining &= remaining - 1) {
                 queueTail(word * Long.SIZE + Long.numberOfTrailingZeros(remaining));
             }
         }
@@ -194,8 +227,7 @@ final class PostingEstimator {
         int range = groupRangeIndexes[group];
         CodeList list = rangeLists[range];
         int position = groupStarts[group] + index % Kernels.GROUP_SIZE;
-        if (position >= rangeEnds[range]
-                || (documents != null && !documents.containsDocument(list.getDocumentId(position)))) {
+        if (documents != null && !documents.containsDocument(list.getDocumentId(position))) {
             return;
         }
         long weights = list.getWeights(position);

@@ -57,11 +57,19 @@ final class TermBlock {
     }
 
     void collectDocuments(byte[] startTerm, byte[] endTerm, DocumentSet result) {
-        int endIndex = findCeiling(endTerm);
-        for (int index = findCeiling(startTerm); index < endIndex; index++) {
-            RoaringBitmap bitmap = bitmaps.get(index);
+        collectDocuments(findCeiling(startTerm), findCeiling(endTerm), result);
+    }
+
+    void collectAllDocuments(DocumentSet result) {
+        collectDocuments(0, getTermCount(), result);
+    }
+
+    private void collectDocuments(int startIndex, int endIndex, DocumentSet result) {
+        int[] ids = documentIds.elements();
+        for (int index = startIndex; index < endIndex; index++) {
+            RoaringBitmap bitmap = bitmapBytes == 0 ? null : bitmaps.get(index);
             if (bitmap == null) {
-                result.addDocument(documentIds.getInt(index));
+                result.addDocument(ids[index]);
             } else {
                 result.addDocuments(bitmap);
             }

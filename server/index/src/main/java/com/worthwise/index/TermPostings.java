@@ -2,6 +2,7 @@ package com.worthwise.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -113,15 +114,26 @@ public final class TermPostings {
             case TermQuery.AnyTerm(List<TermRange> ranges) -> {
                 for (TermRange range : ranges) {
                     if (Arrays.compareUnsigned(range.start(), range.end()) < 0) {
-                        blocks.subMap(blocks.floorKey(range.start()), range.end())
-                                .values()
-                                .forEach(block -> block.collectDocuments(range.start(), range.end(), matches));
+                        collectRange(range, matches);
                     }
                 }
             }
             case TermQuery.Or(List<TermQuery> operands) ->
                 operands.forEach(operand -> collectDocuments(operand, candidates, matches));
             case TermQuery.And _, TermQuery.Not _ -> matches.addDocuments(selectDocuments(query, candidates));
+        }
+    }
+
+    /** Only the first and the last block can have terms outside {@code range}, so the others need no search. */
+    private void collectRange(TermRange range, DocumentSet matches) {
+        List<TermBlock> overlapping = new ArrayList<>();
+        blocks.subMap(blocks.floorKey(range.start()), range.end()).values().forEach(overlapping::add);
+        for (int index = 0; index < overlapping.size(); index++) {
+            if (index == 0 || index == overlapping.size() - 1) {
+                overlapping.get(index).collectDocuments(range.start(), range.end(), matches);
+            } else {
+                overlapping.get(index).collectAllDocuments(matches);
+            }
         }
     }
 
