@@ -267,28 +267,24 @@ public final class CodeIndex implements AutoCloseable {
         files[1 - generation] = null;
     }
 
-    /**
-     * Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}.
-     *
-     * @param workspaceShare the share, above 0 and at most 1, that this index has of the entries whose results are merged
-     */
-    public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
+    /** Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}. */
+    public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents, ScanOptions options) {
         try {
-            return searchFiles(query, resultCount, documents, workspaceShare);
+            return searchFiles(query, resultCount, documents, options);
         } finally {
             // An unreachable file frees its lists.
             Reference.reachabilityFence(this);
         }
     }
 
-    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, double workspaceShare) {
+    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, ScanOptions options) {
         CandidateCollector collector =
-                new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(workspaceShare));
+                new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(options.workspaceShare()));
         // The previous codebook's file comes first. Results from the other would hide the topics that this codebook
         // does not know.
         for (int fileGeneration : new int[] {1 - generation, generation}) {
             if (files[fileGeneration] != null && getFile(fileGeneration).getEntryCount() > 0) {
-                searchFile(fileGeneration, query, documents, workspaceShare, collector);
+                searchFile(fileGeneration, query, documents, options, collector);
             }
         }
         return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0);
@@ -298,14 +294,14 @@ public final class CodeIndex implements AutoCloseable {
             int fileGeneration,
             QueryVector query,
             DocumentSet documents,
-            double workspaceShare,
+            ScanOptions options,
             CandidateCollector collector) {
         InvertedFile file = getFile(fileGeneration);
         ResidualScorer scorer = new ResidualScorer(
                 file,
                 CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
                 (documentId, chunkTag) -> (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
-        boolean exhaustive = getEntryCount() < probingThreshold * workspaceShare;
+        boolean exhaustive = getEntryCount() < probingThreshold * options.workspaceShare();
         double sampleShare = fileGeneration == generation ? (double) file.getEntryCount() / getEntryCount() : 1;
         int matchCount = documents.countDocuments();
         Selectivity selectivity = Selectivity.classifyFilter(matchCount, documentCount);
@@ -313,16 +309,21 @@ public final class CodeIndex implements AutoCloseable {
             InvertedFileSearch search = new InvertedFileSearch(file, null, scorer, documents, selectivity, collector);
             if (selectivity == Selectivity.BROAD
                     || search.measureNearMatchShare() >= MIN_NEAR_MATCH_RATIO * matchCount / documentCount) {
-                search.scanLists(
-                        exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT, workspaceShare, sampleShare);
+                search.scanLists(exhaustive || file.getEntryCount() <= MAX_EXHAUSTIVE_COUNT, options, sampleShare);
                 return;
             }
         }
         long[] primaryBits = new long[Math.ceilDiv(file.codebook.centroids.getCount(), Long.SIZE)];
         int entryCount = collectPrimaryIds(documents, fileGeneration, primaryBits);
         if (entryCount > 0) {
-            new InvertedFileSearch(file, listIds(BitSet.valueOf(primaryBits)), scorer, documents, Selectivity.LOCALIZED, collector)
-                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, workspaceShare, sampleShare);
+            new InvertedFileSearch(
+                            file,
+                            listIds(BitSet.valueOf(primaryBits)),
+                            scorer,
+                            documents,
+                            Selectivity.LOCALIZED,
+                            collector)
+                    .scanLists(exhaustive || entryCount <= MAX_EXHAUSTIVE_COUNT, options, sampleShare);
         }
     }
 

@@ -64,14 +64,14 @@ final class InvertedFileSearch {
     }
 
     /** {@code sampleShare} is the share of the collector's sample that this file is expected to supply. */
-    void scanLists(boolean exhaustive, double workspaceShare, double sampleShare) {
+    void scanLists(boolean exhaustive, ScanOptions options, double sampleShare) {
         if (selectivity == Selectivity.LOCALIZED) {
             scorer.widenMargins();
         }
         if (exhaustive) {
             scanAllLists();
         } else {
-            scanNearestLists(workspaceShare, sampleShare);
+            scanNearestLists(options, sampleShare);
         }
     }
 
@@ -85,11 +85,13 @@ final class InvertedFileSearch {
     }
 
     /** Data without cluster structure keeps adding results as the budget doubles, and so gets a longer scan. */
-    private void scanNearestLists(double workspaceShare, double sampleShare) {
+    private void scanNearestLists(ScanOptions options, double sampleShare) {
         QueryDifficulty difficulty = file.getDifficulty(selectivity);
         int listCount = ranking.getCount();
         prefetchLists(0);
-        StopRule rule = new StopRule(ranking.getScore(0), file, selectivity, difficulty.getMeanYield(), workspaceShare);
+        StopRule rule = new StopRule(
+                ranking.getScore(0), file, selectivity, difficulty.getMeanYield(), options.workspaceShare());
+        boolean reduced = options.reduced() && !difficulty.needsFullScan() && rule.tryReduceBudget();
         if (rule.isDifficult()) {
             scorer.widenMargins();
         }
@@ -113,7 +115,8 @@ final class InvertedFileSearch {
                     return;
                 }
                 rule.setRequiredScore((collector.getMinSampleEstimate() - scoreOffset) * scoreScale);
-                if (rule.isBeyondBudget(rank + 1, ranking.getScore(rank))) {
+                if (rule.isBeyondBudget(rank + 1, ranking.getScore(rank))
+                        || (reduced && rule.exceedsReducedLimit(collector.getScannedCount() - startCount))) {
                     break;
                 }
                 bandCount += scanBands(rule, rank, false, primaryBandCounts);
@@ -122,7 +125,7 @@ final class InvertedFileSearch {
                 }
             }
             scanner.scanQueuedRanges();
-            if (completesByNovelPostings(rule, startCount, primaryBandCounts)) {
+            if (completesByNovelPostings(rule, startCount, primaryBandCounts) || reduced) {
                 return;
             }
             int count = collector.getScannedCount() - startCount;

@@ -43,6 +43,12 @@ final class StopRule {
 
     private static final float MIN_OUTLIER_COSINE = 0.2f;
 
+    /** The budget of a reduced scan of easy data, relative to that of a full one. See journal/reduced-scans.md. */
+    private static final float REDUCED_BUDGET_SHARE = 0.25f;
+
+    /** Limits a reduced scan to about twice its median length. */
+    private static final float REDUCED_CODES_PER_BUDGET = 600;
+
     private static final float SECONDARY_COST = 8;
     private static final float REFERENCE_COSINE = 0.6f;
     private static final float REFERENCE_GAP = 0.24f;
@@ -61,6 +67,7 @@ final class StopRule {
     private final float bestCentroidScore;
     private final float minBandCosine;
     private final float maxYield;
+    private final float reducedBudgetShare;
     private double maxCodeCount;
     private float budget;
     private float requiredScore = Float.NEGATIVE_INFINITY;
@@ -82,6 +89,7 @@ final class StopRule {
                 / Math.clamp(codebook.calibration.outlierCosine(), MIN_OUTLIER_COSINE, REFERENCE_OUTLIER_COSINE);
         budget = Math.max(MIN_BUDGET, REFERENCE_BUDGET * (float) sizeFactor) * spreadFactor * selectivity.budgetFactor;
         float ease = Math.min(1, selectivity.easyYield / meanYield);
+        reducedBudgetShare = selectivity == Selectivity.LOCALIZED ? 1 : REDUCED_BUDGET_SHARE / (ease * ease);
         maxYield = Math.max(MIN_FINAL_YIELD, MAX_FINAL_YIELD * (float) StrictMath.pow(ease, EASE_EXPONENT));
         maxCodeCount = selectivity == Selectivity.LOCALIZED
                 ? Double.POSITIVE_INFINITY
@@ -106,6 +114,17 @@ final class StopRule {
 
     boolean isDifficult() {
         return maxYield <= MIN_FINAL_YIELD;
+    }
+
+    /** Prepares a scan of one short round, or returns false if the lists predict the results too badly for that. */
+    boolean tryReduceBudget() {
+        budget *= Math.min(1, reducedBudgetShare);
+        return reducedBudgetShare < 1;
+    }
+
+    /** Returns true if a reduced scan must end after {@code codeCount} codes. It never does before its sample is full. */
+    boolean exceedsReducedLimit(int codeCount) {
+        return requiredScore > Float.NEGATIVE_INFINITY && (float) codeCount > REDUCED_CODES_PER_BUDGET * budget;
     }
 
     void doubleBudget() {

@@ -39,6 +39,8 @@ class CodeIndexTest {
     private final Map<Integer, Entry> entries = new LinkedHashMap<>();
     private int nextEntryId = 1;
     private int scoredCount;
+    private long totalScannedCount;
+    private ScanOptions options = ScanOptions.DEFAULT;
 
     @ParameterizedTest
     @ValueSource(ints = {DIMENSIONS, LONG_DIMENSIONS})
@@ -64,6 +66,35 @@ class CodeIndexTest {
             scannedCount += findCandidates(query, 10, _ -> true).scannedCount();
         }
         assertThat(scannedCount / QUERY_COUNT).isLessThan(ENTRY_COUNT * 2 / 3);
+    }
+
+    @Test
+    void reducedScanOfClusteredDataReadsFewerCodes() {
+        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+        measureRecall(10, () -> generator.createTopical(0, 100), _ -> true);
+        totalScannedCount = 0;
+        measureRecall(10, () -> generator.createTopical(0, 100), _ -> true);
+        long fullCount = totalScannedCount;
+
+        options = new ScanOptions(1, true);
+        totalScannedCount = 0;
+
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
+                .isGreaterThan(0.85);
+        assertThat(totalScannedCount).isLessThan(fullCount * 2 / 3);
+        Shortlist all = findCandidates(codec.prepareQuery(generator.createIsotropic()), 2 * ENTRY_COUNT, _ -> true);
+        assertThat(all.documentIds()).hasSize(ENTRY_COUNT);
+    }
+
+    @Test
+    void scanOfDataWithoutClustersIsNotReduced() {
+        addEntries(ENTRY_COUNT / 2, generator::createIsotropic);
+        finishMaintenance();
+        options = new ScanOptions(1, true);
+
+        assertThat(measureRecall(10, generator::createIsotropic, _ -> true)).isGreaterThan(0.9);
+        assertThat(totalScannedCount / QUERY_COUNT).isGreaterThan(ENTRY_COUNT / 2 * 9 / 10);
     }
 
     @Test
@@ -361,7 +392,9 @@ class CodeIndexTest {
     private Shortlist findCandidates(QueryVector query, int resultCount, IntPredicate filter) {
         DocumentSet documents = new DocumentSet(nextEntryId);
         IntStream.range(1, nextEntryId).filter(filter).forEach(documents::addDocument);
-        return index.findCandidates(query, resultCount, documents, 1);
+        Shortlist shortlist = index.findCandidates(query, resultCount, documents, options);
+        totalScannedCount += shortlist.scannedCount();
+        return shortlist;
     }
 
     private double measureRecall(int resultCount, Supplier<float[]> queries, IntPredicate filter) {

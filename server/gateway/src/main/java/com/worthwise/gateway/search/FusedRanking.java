@@ -26,13 +26,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class FusedRanking implements Ranking {
     /** The candidates of each source beyond the requested count. They set its baseline. */
-    static final int EXTRA_CANDIDATE_COUNT = 30;
+    private static final int EXTRA_CANDIDATE_COUNT = 30;
 
     /** A source learns of full documents only between rounds. */
     private static final int MAX_ROUND_SIZE = 4096;
 
     /** The weight of keywords relative to vectors is 1 plus this, divided by the query's words. Short queries name things. */
     private static final float SHORT_QUERY_WEIGHT = 6;
+
+    /** A keyword candidate is strong if a vector by itself needs this scaled score to precede it. See journal/reduced-scans.md. */
+    private static final float MIN_STRONG_KEYWORD_SCORE = 0.15f;
+
+    private static final int REDUCED_CANDIDATE_DIVISOR = 4;
 
     private static final float MAX_CUTOFF_SCORE = 0.99f;
 
@@ -86,6 +91,15 @@ final class FusedRanking implements Ranking {
     public CompletableFuture<?> start(int count) {
         roundSize = count + EXTRA_CANDIDATE_COUNT;
         firstRoundSize = roundSize;
+        if (estimates != null && vectors.ranking.isWorthDelaying()) {
+            return keywords.ranking
+                    .start(roundSize)
+                    .thenCompose(_ -> readScaledCandidates(keywords, roundSize))
+                    .thenCompose(candidates -> startVectorsAfterKeywords(count, candidates, estimates));
+        }
+        if (estimates != null) {
+            estimates.planScan(roundSize, false);
+        }
         return CompletableFuture.allOf(
                         vectors.ranking.start(estimates == null ? roundSize : count), keywords.ranking.start(roundSize))
                 .thenCompose(_ -> estimates == null || !estimates.hasEstimates()
@@ -151,6 +165,25 @@ final class FusedRanking implements Ranking {
     @Override
     public List<ShardRanking> listSources() {
         return sources.stream().map(source -> source.ranking).toList();
+    }
+
+    /** The vectors of a divided workspace cost most of a search, and hardly change its hits if {@code count} keyword candidates are strong. */
+    private CompletableFuture<?> startVectorsAfterKeywords(
+            int count, List<Candidate> keywordCandidates, VectorEstimates knownScores) {
+        boolean reduced = keywordCandidates.size() >= count
+                && keywordCandidates.get(count - 1).getScore() >= MIN_STRONG_KEYWORD_SCORE * vectors.weight;
+        knownScores.planScan(roundSize, reduced);
+        return vectors.ranking
+                .start(reduced ? Math.ceilDiv(count, REDUCED_CANDIDATE_DIVISOR) : count)
+                .thenCompose(_ -> {
+                    if (knownScores.hasEstimates()) {
+                        fuseWithEstimates(keywordCandidates, knownScores);
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    return readScaledCandidates(vectors, startNextRound())
+                            .thenAccept(candidates ->
+                                    fuseCandidates(candidates, keywordCandidates, Float.NEGATIVE_INFINITY));
+                });
     }
 
     /** Returns the size of the round. */

@@ -115,6 +115,11 @@ final class ShardRanking implements Ranking {
         return List.of(this);
     }
 
+    /** Returns true if the workspace has several shards, and no scan waits for {@code min_version} until the deadline. */
+    boolean isWorthDelaying() {
+        return shards.size() > 1 && query.getMinVersion() == 0;
+    }
+
     Role getStore() {
         return scanner.getStore();
     }

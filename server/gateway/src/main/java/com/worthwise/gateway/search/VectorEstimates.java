@@ -19,6 +19,8 @@ import java.util.Map;
 final class VectorEstimates {
     private final Map<Handle, Float> scoresByHandle = new HashMap<>();
     private boolean hasEstimates;
+    private int requiredCount;
+    private boolean scanReduced;
 
     private record Handle(long documentHash, int chunkTag) {
         static Handle fromCandidate(Candidate candidate) {
@@ -26,6 +28,20 @@ final class VectorEstimates {
                     Keys.getDocumentHash(candidate.getDocumentKey()),
                     ChunkHash.fromBytes(candidate.getChunkHash()).getTag());
         }
+    }
+
+    /** Makes the first scan estimate the best {@code count} chunks, and lets it miss some of them if {@code reduced}. */
+    synchronized void planScan(int count, boolean reduced) {
+        requiredCount = count;
+        scanReduced = reduced;
+    }
+
+    synchronized int getRequiredCount() {
+        return requiredCount;
+    }
+
+    synchronized boolean isScanReduced() {
+        return scanReduced;
     }
 
     synchronized void addResponse(SearchVectorsResponse response) {

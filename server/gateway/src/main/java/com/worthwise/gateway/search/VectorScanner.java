@@ -45,7 +45,7 @@ record VectorScanner(
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanWorkspace(
             List<ShardDescriptor> shards, int resultCount, int candidateCount, long deadlineMillis) {
-        int fusedCount = resultCount + FusedRanking.EXTRA_CANDIDATE_COUNT;
+        int fusedCount = estimates == null ? 0 : estimates.getRequiredCount();
         int estimateCount = estimates == null
                 ? 0
                 : Math.min(fusedCount, CandidateCounts.computeFirstCount(fusedCount, shards.size()));
@@ -98,6 +98,7 @@ record VectorScanner(
                 template.toBuilder()
                         .setCandidateCount(candidateCount)
                         .setEstimateCount(estimateCount)
+                        .setReducedScan(estimateCount > 0 && estimates != null && estimates.isScanReduced())
                         .addAllExcludedDocumentKeys(excludedKeys)
                         .setWorkspaceShare((float) workspaceShare),
                 deadlineMillis);

@@ -7,6 +7,7 @@ import com.worthwise.index.DocumentSet;
 import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.ScanOptions;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermPostings;
 import com.worthwise.protocol.ChunkHash;
@@ -235,13 +236,13 @@ final class IndexedDocuments implements ListCodec.Documents {
             IndexFilter filter,
             Set<ByteString> excludedKeys,
             int candidateCount,
-            double workspaceShare) {
+            ScanOptions options) {
         DocumentSet documents = filter.findDocuments(postings, ids);
         if (!excludedKeys.isEmpty()) {
             documents = documents.copyWithout(
                     excludedKeys.stream().mapToInt(ids::findId).toArray());
         }
-        Shortlist shortlist = codes.findCandidates(query, candidateCount, documents, workspaceShare);
+        Shortlist shortlist = codes.findCandidates(query, candidateCount, documents, options);
         if (!tagsByDocumentId.isEmpty()) {
             Arrays.setAll(
                     shortlist.chunkTags(),

@@ -3,6 +3,7 @@ package com.worthwise.vector.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.AccessFilter;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.ScanOptions;
 import com.worthwise.index.Shortlist;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.StoreMethods;
@@ -100,7 +101,9 @@ public final class VectorSearch implements ScanTarget {
                             request.getFilter(),
                             excludedKeys,
                             getResultCount(),
-                            request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
+                            new ScanOptions(
+                                    request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
+                                    request.getReducedScan()),
                             request.getTarget().getMinVersion());
         }
     }

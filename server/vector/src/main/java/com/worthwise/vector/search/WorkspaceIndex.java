@@ -7,6 +7,7 @@ import com.worthwise.index.Codebook;
 import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.ListCodec;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.ScanOptions;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.protocol.ChunkHash;
@@ -305,12 +306,11 @@ final class WorkspaceIndex {
             DocumentFilter filter,
             Set<ByteString> excludedKeys,
             int candidateCount,
-            double workspaceShare,
+            ScanOptions options,
             long minVersion) {
         IndexFilter indexFilter = new IndexFilter(filter);
         return readIndex(minVersion, queuedAge -> {
-            Shortlist shortlist =
-                    documents.findCandidates(query, indexFilter, excludedKeys, candidateCount, workspaceShare);
+            Shortlist shortlist = documents.findCandidates(query, indexFilter, excludedKeys, candidateCount, options);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         });
     }

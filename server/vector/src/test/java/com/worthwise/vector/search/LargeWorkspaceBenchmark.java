@@ -9,6 +9,7 @@ import com.worthwise.index.EncodedEntry;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.NativeMemory;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.ScanOptions;
 import com.worthwise.index.Shortlist;
 import com.worthwise.index.TermQuery;
 import com.worthwise.index.VectorCodec;
@@ -304,7 +305,7 @@ public final class LargeWorkspaceBenchmark {
         int candidateCount = topK + 4 + topK / 8;
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         QueryVector vector = codec.prepareQuery(queries[query]);
-        Shortlist shortlist = index.findCandidates(vector, filter.get(), Set.of(), candidateCount, 1);
+        Shortlist shortlist = index.findCandidates(vector, filter.get(), Set.of(), candidateCount, ScanOptions.DEFAULT);
         TopChunks results = new TopChunks(candidateCount);
         for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; costs.batchCount++) {
             for (; rank < end; rank++, costs.fullCodeCount++) {

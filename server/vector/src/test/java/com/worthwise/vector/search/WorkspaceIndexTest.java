@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.index.Codebook;
 import com.worthwise.index.CodebookTrainer;
+import com.worthwise.index.ScanOptions;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
@@ -244,7 +245,12 @@ class WorkspaceIndexTest {
     private WorkspaceIndex.Matches searchIndex(WorkspaceIndex target, int seed, boolean current) {
         DocumentFilter filter = DocumentFilter.newBuilder().addPrincipals("*").build();
         return target.findMatches(
-                codec.prepareQuery(createVector(seed)), filter, Set.of(), 1, 1, current ? Long.MAX_VALUE : 0);
+                codec.prepareQuery(createVector(seed)),
+                filter,
+                Set.of(),
+                1,
+                ScanOptions.DEFAULT,
+                current ? Long.MAX_VALUE : 0);
     }
 
     private static long getBestSeed(WorkspaceIndex.Matches matches) {

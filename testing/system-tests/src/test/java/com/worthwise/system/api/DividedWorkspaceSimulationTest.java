@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,26 @@ class DividedWorkspaceSimulationTest {
         splitVectors();
 
         assertThat(measureReranks()).isLessThan(1.5 * undividedCount);
+    }
+
+    @Test
+    void hybridSearchReducesItsVectorScansOnlyIfKeywordsSupplyTheHits() {
+        writePages(1000);
+        splitVectors();
+        Set<Boolean> reductions = new HashSet<>();
+        api.dropMessages(message -> {
+            if (message.payload() instanceof SearchVectorsRequest request && request.getEstimateCount() > 0) {
+                reductions.add(request.getReducedScan());
+            }
+            return false;
+        });
+
+        assertThat(measureHybridRecall(page -> "unknown" + page + " absent missing"))
+                .isGreaterThan(0.95);
+        assertThat(reductions).containsExactly(false);
+        assertThat(measureHybridRecall(page -> createParagraph(page, 0).substring(0, 60)))
+                .isGreaterThan(0.95);
+        assertThat(reductions).contains(true);
     }
 
     @Test
@@ -150,6 +171,18 @@ class DividedWorkspaceSimulationTest {
         }
         assertThat((double) foundCount / expectedCount).isGreaterThan(0.98);
         return sumCounter("searches.index_reranks") - previousCount;
+    }
+
+    private double measureHybridRecall(IntFunction<String> createQuery) {
+        long foundCount = 0;
+        for (int page = 0; page < QUERY_COUNT; page++) {
+            String request = "{'query': '" + createQuery.apply(page) + "', 'mode': 'hybrid', 'top_k': 10, 'exact': ";
+            List<String> expected = workspace.searchDocuments(request + "true}").listHitValues("chunk_hash");
+            List<String> found = workspace.searchDocuments(request + "false}").listHitValues("chunk_hash");
+            assertThat(found).hasSize(10).doesNotHaveDuplicates();
+            foundCount += found.stream().filter(expected::contains).count();
+        }
+        return foundCount / (10.0 * QUERY_COUNT);
     }
 
     private Reply searchPage(int page, int topK, boolean exact) {

@@ -1,12 +1,11 @@
 package com.worthwise.testkit.history;
 
-import com.worthwise.testkit.workload.TextGenerator;
-
 import com.worthwise.client.model.SearchMode;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.testkit.load.ArrivalSchedule;
+import com.worthwise.testkit.workload.TextGenerator;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
