@@ -132,6 +132,7 @@ final class ControllerLeader {
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses())
                 .putAllSilentNodeEpochs(silentNodeEpochs)
+.setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
                 .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
@@ -199,7 +200,11 @@ final class ControllerLeader {
         return context.readLinearizably(() -> operations.getStatus(request.getOperationId()));
     }
 
-    RestoreRegistry getRestores() {
+    LimitRegistry getLimits() {
+return new LimitRegistry(context);
+}
+
+RestoreRegistry getRestores() {
         return new RestoreRegistry(context);
     }
 

@@ -1,5 +1,7 @@
 package com.worthwise.control;
 
+import com.worthwise.routing.tenant.LimitTable;
+import com.worthwise.protocol.message.WorkspaceLimits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.control.message.ControllerCommand;
@@ -60,6 +62,7 @@ final class ControllerState {
     private final Map<String, Long> apiKeyVersionsById = new ConcurrentSkipListMap<>();
     private final Map<String, ModelRecord> models = new ConcurrentSkipListMap<>();
     private final EpochTable epochs = new EpochTable();
+private final LimitTable limits = new LimitTable();
     private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
 
     ControllerState(Database database) {
@@ -140,7 +143,11 @@ final class ControllerState {
         return counters.getLastRecoveryMillis();
     }
 
-    EpochTable getEpochs() {
+    LimitTable getLimits() {
+return limits;
+}
+
+EpochTable getEpochs() {
         return epochs;
     }
 
@@ -253,7 +260,10 @@ final class ControllerState {
         if (command.hasModel() && findModel(command.getModel()) == null) {
             putRow(batch, StateRow.newBuilder().setModel(command.getModel()));
         }
-        if (command.hasApiKey()) {
+        if (command.hasWorkspaceLimits()) {
+applyLimits(batch, command.getWorkspaceLimits());
+}
+if (command.hasApiKey()) {
             ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
             apiKeyVersionsById.put(command.getApiKey().getKeyId(), index);
             boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
@@ -275,7 +285,17 @@ final class ControllerState {
         return lastId + 1;
     }
 
-    private boolean publishPartition(WriteBatch batch, long index, PartitionRecord partition) {
+    private void applyLimits(WriteBatch batch, WorkspaceLimits changed) {
+StateRow.Builder row = StateRow.newBuilder().setWorkspaceLimits(changed);
+if (LimitTable.isEmpty(changed)) {
+limits.putLimits(changed);
+deleteRow(batch, row);
+} else {
+putRow(batch, row);
+}
+}
+
+private boolean publishPartition(WriteBatch batch, long index, PartitionRecord partition) {
         PlannedPartition planned = plannedPartitions.get(partition.getLocation().getPartitionId());
         if (planned != null && planned.getAbandoned()) {
             return false;
@@ -389,7 +409,8 @@ final class ControllerState {
             case OPERATION -> operations.put(row.getOperation().getStatus().getOperationId(), row.getOperation());
             case MODEL -> models.put(getModelKey(row.getModel()), row.getModel());
             case API_KEY -> apiKeys.put(row.getApiKey().getKeyId(), row.getApiKey());
-            case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
+            case WORKSPACE_LIMITS -> limits.putLimits(row.getWorkspaceLimits());
+case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
             case ROW_NOT_SET -> throw new IllegalStateException("a row of the controller state has no content");
         }
     }
@@ -404,6 +425,7 @@ final class ControllerState {
             case OPERATION -> row.getOperation().getStatus().getOperationId();
             case MODEL -> getModelKey(row.getModel());
             case API_KEY -> row.getApiKey().getKeyId();
+case WORKSPACE_LIMITS -> row.getWorkspaceLimits().getWorkspaceId();
         };
         return (row.getRowCase().getNumber() + "/" + id).getBytes(StandardCharsets.UTF_8);
     }

@@ -36,7 +36,11 @@ record Route(
         return !method.equals("GET") && (scope == ApiKey.Scope.WRITE || segments.contains("keys"));
     }
 
-    /** Returns false for the requests that an operator needs on a superseded cluster too. */
+    boolean isSearch() {
+return segments.getLast().equals("search");
+}
+
+/** Returns false for the requests that an operator needs on a superseded cluster too. */
     boolean needsCurrentTimeline() {
         return scope != ApiKey.Scope.ADMIN || isWrite();
     }

@@ -1,5 +1,9 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admin.TenantApi;
+import com.worthwise.gateway.admission.UsageRecorder;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admin.BackupApi;
 import com.worthwise.gateway.admin.ClusterApi;
@@ -41,6 +45,7 @@ final class RouteTable {
     private final Executor bodyExecutor;
 
     private final SearchApi search;
+private final WorkspaceLimiter limiter;
     private final List<Route> routes = new ArrayList<>();
 
     // Separate pools, so that a flood of puts keeps out neither deletes and patches, nor searches, nor the operator.
@@ -49,8 +54,9 @@ final class RouteTable {
     private final AdmissionPool readPool;
     private final AdmissionPool adminPool;
 
-    RouteTable(NodeContext context, Embedder embedder, DirectoryCache directory, GatewayMetrics metrics) {
-        this.metrics = metrics;
+    RouteTable(NodeContext context, Embedder embedder, DirectoryCache directory, GatewayMetrics metrics, NodeBroadcast broadcast, WorkspaceLimiter limiter) {
+this.metrics = metrics;
+this.limiter = limiter;
         bodyExecutor = context.environment().createWorkerPool(0.75);
         Settings settings = context.environment().getSettings();
         int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
@@ -79,6 +85,7 @@ final class RouteTable {
                 new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
                 new ListingApi(context, logReader, bodyExecutor));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, directory));
+addTenantRoutes(new TenantApi(context, broadcast, limiter));
     }
 
     @Nullable
@@ -123,7 +130,7 @@ final class RouteTable {
     }
 
     private void addWriteRoutes(NodeContext context, LogWriter writer) {
-        WriteApi api = new WriteApi(writer, context.environment().getClock());
+        WriteApi api = new WriteApi(writer, limiter, context.environment().getClock());
         Group puts = new Group(ApiKey.Scope.WRITE, putPool);
         Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
         puts.addRoute(
@@ -161,13 +168,16 @@ final class RouteTable {
                 WriteApi.DELETED_VERSION,
                 WriteApi.DELETED_TIME);
         puts.addRouteWithPermissions(
-                "batch", "POST", "/v1/batch", new BatchApi(writer, metrics, bodyExecutor)::writeBatch);
+                "batch", "POST", "/v1/batch", new BatchApi(writer, limiter, new UsageRecorder(context.meter()), metrics, bodyExecutor)::writeBatch);
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
         Group reads = new Group(ApiKey.Scope.READ, readPool);
-        reads.addRoute("search", "POST", WORKSPACE + "/search", search::searchWorkspace);
         reads.addRoute("list_documents", "POST", WORKSPACE + "/list", listings::listMatchingDocuments);
+        reads.addRoute("search", "POST", WORKSPACE + "/search", request -> {
+limiter.admitSearch(request.getPathParameter("workspace_id"));
+return search.searchWorkspace(request);
+});
         reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
         reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", listings::listDocuments, "limit", "cursor");
         reads.addRoute(
@@ -202,7 +212,14 @@ final class RouteTable {
         admin.addRoute("admin", "DELETE", "/v1/admin/keys/{key_id}", keys::revokeKey);
     }
 
-    /** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
+    private void addTenantRoutes(TenantApi tenants) {
+Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
+admin.addRoute("admin", "GET", "/v1/admin/top-workspaces", tenants::listTopWorkspaces, "by", "limit");
+admin.addRoute("admin", "GET", "/v1/admin/workspaces/{workspace_id}/limits", tenants::getLimits);
+admin.addRoute("admin", "PUT", "/v1/admin/workspaces/{workspace_id}/limits", tenants::putLimits);
+}
+
+/** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
     private final class Group {
         private final ApiKey.Scope scope;
         private final AdmissionPool pool;

@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.log.state.VersionMap;
@@ -31,6 +32,7 @@ final class LogContext {
     private static final long VERSION_MAP_LOAD_BYTES_PER_SECOND = 64 << 20;
 
     private final NodeEnvironment environment;
+private final WorkspaceMeter meter;
     private final LogMetrics metrics;
     private final WriteContext writeContext;
     private final LeaderWarmUp leaderWarmUp;
@@ -45,7 +47,8 @@ final class LogContext {
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
     private volatile List<String> declaredLostAddresses = List.of();
 
-    LogContext(NodeEnvironment environment) {
+    LogContext(NodeEnvironment environment, WorkspaceMeter meter) {
+this.meter = meter;
         this.environment = environment;
         backlogExecutor = environment.createWorkerPool(0.375);
         leaderWarmUp = new LeaderWarmUp(backlogExecutor, environment.getClock());
@@ -71,7 +74,11 @@ final class LogContext {
                 metrics);
     }
 
-    NodeEnvironment getEnvironment() {
+    WorkspaceMeter getMeter() {
+return meter;
+}
+
+NodeEnvironment getEnvironment() {
         return environment;
     }
 

@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.TenantMethods;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -69,7 +70,7 @@ public final class LogService implements RoleService {
         this.raftHost = raftHost;
         leaderDelays = new LeaderDelays(nodeContext.environment(), raftHost);
         environment = nodeContext.environment();
-        context = new LogContext(environment);
+        context = new LogContext(environment, nodeContext.meter());
     }
 
     @Override
@@ -198,7 +199,8 @@ public final class LogService implements RoleService {
         register(
                 LogMethods.LIST_WORKSPACES,
                 request -> getReads(request.getPartitionId()).listWorkspaces(request));
-        register(
+        register(TenantMethods.LIST_LARGEST_WORKSPACES, request -> getReads(request.getPartitionId()).listLargestWorkspaces(request));
+register(
                 LogMethods.GET_PARTITION,
                 request -> getReads(request.getPartitionId()).getPartition(request));
         register(

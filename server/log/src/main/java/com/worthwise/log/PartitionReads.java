@@ -1,5 +1,9 @@
 package com.worthwise.log;
 
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.WorkspaceRanking;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -159,7 +163,21 @@ final class PartitionReads {
         });
     }
 
-    /** Also answers for a partition that is not initialized, with epoch 0. */
+    CompletableFuture<WorkspaceRanking> listLargestWorkspaces(ListLargestWorkspacesRequest request) {
+int limit = Math.clamp(request.getLimit(), 1, TenantMethods.MAX_RANKING_SIZE);
+return group.awaitReadBarrier().thenCompose(_ -> {
+AppliedState applied = state.getApplied();
+applied.requireReadable();
+applied.requireKey(request.getKey());
+KeyRange range = applied.partition().getRange();
+return state.getLargestWorkspaces().rankWorkspaces(limit, context.getBacklogExecutor()).thenApply(ranking -> {
+state.getApplied().requireRange(range);
+return ranking.toBuilder().setEndKey(range.getEndKey()).build();
+});
+});
+}
+
+/** Also answers for a partition that is not initialized, with epoch 0. */
     CompletableFuture<GetPartitionResponse> getPartition(GetPartitionRequest request) {
         return request.getLinearizable()
                 ? group.awaitReadBarrier().thenApply(_ -> createPartitionResponse())
@@ -250,7 +268,7 @@ final class PartitionReads {
     private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
         return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), reader -> {
             RestoreSteps.requireNoFence(reader.readPosition(), key);
-            return query.apply(reader);
+return context.getMeter().measureWork(Keys.getWorkspaceId(key), () -> query.apply(reader));
         }));
     }
 

@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.gateway.admission.LimitSettings;
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.control.ControlSettings;
@@ -28,13 +29,13 @@ public final class NodeSettings {
                     ControlSettings.ALL,
                     StoreSettings.ALL,
                     VectorSettings.ALL,
-                    GatewaySettings.ALL)
+                    LimitSettings.ALL, GatewaySettings.ALL)
             .flatMap(List::stream)
             .sorted(Comparator.comparing(Setting::key))
             .toList();
 
     /** Those that SIGHUP applies to a running node. */
-    public static final List<Setting<?>> RELOADABLE = List.of(
+    public static final List<Setting<?>> RELOADABLE = List.of(LimitSettings.SEARCHES_PER_SECOND, LimitSettings.WRITES_PER_SECOND, LimitSettings.MAX_CHUNKS,
             RuntimeSettings.TLS_CERTIFICATE_FILE,
             RuntimeSettings.TLS_KEY_FILE,
             RuntimeSettings.TLS_CA_FILE,

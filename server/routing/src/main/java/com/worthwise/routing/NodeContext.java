@@ -1,5 +1,6 @@
 package com.worthwise.routing;
 
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.runtime.NodeEnvironment;
@@ -13,7 +14,7 @@ public record NodeContext(
         FileTransfers fileTransfers,
         PeerDiscovery peerDiscovery,
         NodeTimeline timeline,
-        NodeHealth health) {
+        NodeHealth health, WorkspaceMeter meter) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
@@ -28,7 +29,9 @@ public record NodeContext(
         NodeHealth health = new NodeHealth(environment, router.getReachability());
         link.addParticipant(health);
         link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
-        return new NodeContext(
-                environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health);
+        WorkspaceMeter meter = new WorkspaceMeter(environment.getClock());
+meter.registerHandler(environment);
+return new NodeContext(
+                environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health, meter);
     }
 }

@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRouter;
@@ -9,7 +10,7 @@ import com.worthwise.runtime.Throttle;
 /** What all replicas of one store on a node share. */
 record StoreContext(
         NodeEnvironment environment,
-        PartitionRouter router,
+        PartitionRouter router, WorkspaceMeter meter,
         StoreFactory factory,
         StoreMetrics metrics,
         Throttle copyThrottle,
@@ -19,7 +20,7 @@ record StoreContext(
         NodeEnvironment environment = node.environment();
         return new StoreContext(
                 environment,
-                node.router(),
+                node.router(), node.meter(),
                 factory,
                 new StoreMetrics(environment.getMeterRegistry(), factory.getRole()),
                 ClusterSettings.createCopyThrottle(environment),

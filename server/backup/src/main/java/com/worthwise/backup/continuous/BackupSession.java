@@ -1,5 +1,9 @@
 package com.worthwise.backup.continuous;
 
+import java.util.HashMap;
+import com.google.protobuf.MessageLite;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.google.protobuf.Empty;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
@@ -55,8 +59,9 @@ final class BackupSession {
     private final Map<Long, String> failuresByPartitionId = new TreeMap<>();
     private final Retention retention;
     private BackupManifest newest;
-    private ApiKeyList apiKeys = ApiKeyList.getDefaultInstance();
-    private @Nullable ObjectReference apiKeysObject;
+    private final Map<Class<?>, WrittenList> writtenListsByType = new HashMap<>();
+
+private record WrittenList(MessageLite list, ObjectReference object) {}
 
     /** {@code bucket} has a scope of its own, which {@link #close} cancels. */
     BackupSession(BackupContext context, Bucket bucket, Timeline timeline, BackupManifest newest) {
@@ -119,12 +124,11 @@ final class BackupSession {
         return CompletableFuture.anyOf(exports, tasks.waitFor(MAX_EXPORT_WAIT))
                 .thenCompose(_ -> !Chains.coversAllKeys(partitions.listChains())
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : writeApiKeys()
-                                .thenCompose(keys -> context.callController(
+                        : writeControllerLists().thenCompose(lists -> context.callController(
                                                 tasks, ControlMethods.RESOLVE_MODEL, context.getModel())
                                         .thenCompose(model -> {
                                             Offer offer = new Offer(
-                                                    createManifest(keys, model, handOver),
+                                                    createManifest(lists, model, handOver),
                                                     Math.min(
                                                             partitions.getCompleteRoundNumber(),
                                                             vectors.getCompleteRoundNumber()));
@@ -199,28 +203,42 @@ final class BackupSession {
                         !currentIds.contains(entry.getKey()) && entry.getValue().tryClose());
     }
 
-    private CompletableFuture<ObjectReference> writeApiKeys() {
-        return context.callController(tasks, ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
-                .thenCompose(keys -> apiKeysObject != null && keys.equals(apiKeys)
-                        ? CompletableFuture.completedFuture(apiKeysObject)
-                        : bucket.writeObject(newest.getSequence(), keys.toByteString())
-                                .thenApply(object -> {
-                                    apiKeys = keys;
-                                    apiKeysObject = object;
-                                    return object;
-                                }));
-    }
+/** Returns a manifest that has only the API keys and the limits of workspaces. */
+private CompletableFuture<BackupManifest.Builder> writeControllerLists() {
+BackupManifest.Builder manifest = BackupManifest.newBuilder();
+return context.callController(tasks, ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
+.thenCompose(this::writeIfChanged)
+.thenApply(manifest::setApiKeys)
+.thenCompose(_ -> context.callController(tasks, TenantMethods.LIST_LIMITS, Empty.getDefaultInstance()))
+.thenCompose(limits -> {
+if (limits.getLimitsCount() > 0) {
+return writeIfChanged(limits).thenApply(manifest::setWorkspaceLimits);
+}
+// Retention deletes an object that a manifest has omitted.
+writtenListsByType.remove(WorkspaceLimitsList.class);
+return CompletableFuture.completedFuture(manifest);
+});
+}
 
-    private BackupManifest createManifest(ObjectReference keys, ModelRecord model, HandOver handOver) {
-        BackupManifest.Builder manifest = BackupManifest.newBuilder()
-                .setSequence(newest.getSequence() + 1)
+private CompletableFuture<ObjectReference> writeIfChanged(MessageLite list) {
+WrittenList written = writtenListsByType.get(list.getClass());
+return written != null && written.list().equals(list)
+? CompletableFuture.completedFuture(written.object())
+: bucket.writeObject(newest.getSequence(), list.toByteString()).thenApply(object -> {
+writtenListsByType.put(list.getClass(), new WrittenList(list, object));
+return object;
+});
+}
+
+    private BackupManifest createManifest(BackupManifest.Builder lists, ModelRecord model, HandOver handOver) {
+        BackupManifest.Builder manifest = lists.setSequence(newest.getSequence() + 1)
                 .setWriterId(writerId)
                 .setTimeline(timeline)
                 .setTimeMillis(
                         Math.max(newest.getTimeMillis() + 1, context.getClock().getWallClockMillis()))
                 .addAllPartitions(partitions.listChains())
                 .addAllVectors(vectors.listChains())
-                .setApiKeys(keys)
+                
                 .setModel(model)
                 .setMinPendingSequence(streamsById.values().stream()
                         .mapToLong(ExportStream::getMinPendingSequence)

@@ -1,5 +1,7 @@
 package com.worthwise.backup.operation;
 
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
@@ -186,6 +188,7 @@ final class ClusterRestore {
                                             : loader.loadVectors(phase));
                         })
                         .thenCompose(_ -> restoreApiKeys())
+.thenCompose(_ -> restoreLimits())
                         .exceptionally(failure -> {
                             throw Tasks.createRejection(
                                     Tasks.describeFailure(failure)
@@ -216,7 +219,14 @@ final class ClusterRestore {
                 : cluster.callController(ControlMethods.RESOLVE_MODEL, point.getModel());
     }
 
-    /** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
+    private CompletableFuture<Boolean> restoreLimits() {
+return !point.hasWorkspaceLimits()
+? CompletableFuture.completedFuture(true)
+: bucket.readObject(point.getWorkspaceLimits(), WorkspaceLimitsList.parser())
+.thenCompose(list -> cluster.tasks().runForEach(list.getLimitsList(), 16, limits -> cluster.callController(TenantMethods.PUT_LIMITS, limits)));
+}
+
+/** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
     private CompletableFuture<Boolean> restoreApiKeys() {
         Map<String, ApiKey> keysById = new TreeMap<>();
         return bucket.readObject(point.getApiKeys(), ApiKeyList.parser())

@@ -1,5 +1,8 @@
 package com.worthwise.gateway.document;
 
+import java.util.HashMap;
+import com.worthwise.gateway.admission.UsageRecorder;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -48,6 +51,8 @@ public final class BatchApi {
 
     private final LogWriter writer;
     private final GatewayMetrics metrics;
+private final WorkspaceLimiter limiter;
+private final UsageRecorder usage;
     private final Executor workerExecutor;
 
     /** An operation that is still a range of the body. */
@@ -56,7 +61,9 @@ public final class BatchApi {
     /** The operations of one slice on one document, and their indexes in the request. */
     private record Group(List<WriteOperation> operations, List<Integer> indexes) {}
 
-    public BatchApi(LogWriter writer, GatewayMetrics metrics, Executor workerExecutor) {
+    public BatchApi(LogWriter writer, WorkspaceLimiter limiter, UsageRecorder usage, GatewayMetrics metrics, Executor workerExecutor) {
+this.limiter = limiter;
+this.usage = usage;
         this.writer = writer;
         this.metrics = metrics;
         this.workerExecutor = workerExecutor;
@@ -123,7 +130,10 @@ public final class BatchApi {
         /** Documents with an operation that may still apply, which a later one must not overtake. */
         private final Set<ByteString> unsettledKeys = new HashSet<>();
 
-        private boolean hasOperationsField;
+        /** After one refusal, a later put of the workspace must not overtake the resend of the refused one. */
+private final Map<String, ApiException> rateRefusalsByWorkspaceId = new HashMap<>();
+
+private boolean hasOperationsField;
         private long sliceHeapBytes;
 
         Batch(byte[] body, Permissions permissions) {
@@ -223,22 +233,46 @@ public final class BatchApi {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE, "an earlier operation on the document has an unknown outcome");
             }
-            Group group = groupsByKey.computeIfAbsent(
+            if (WorkspaceLimiter.isLimited(operation)) {
+operation = applyLimits(operation);
+}
+Group group = groupsByKey.computeIfAbsent(
                     operation.getKey(), _ -> new Group(new ArrayList<>(1), new ArrayList<>(1)));
             group.operations().add(operation);
             group.indexes().add(index);
         }
 
-        private void recordOutcomes(List<Group> groups, List<List<WriteOutcome>> results) {
+        private WriteOperation applyLimits(WriteOperation operation) {
+String workspaceId = Keys.getWorkspaceId(operation.getKey());
+ApiException refusal = rateRefusalsByWorkspaceId.get(workspaceId);
+if (refusal == null) {
+try {
+limiter.admitWrite(workspaceId);
+return limiter.addQuota(workspaceId, operation);
+} catch (ApiException e) {
+refusal = e;
+rateRefusalsByWorkspaceId.put(workspaceId, e);
+}
+}
+usage.recordError(workspaceId, refusal.getCode());
+throw refusal;
+}
+
+private void recordOutcomes(List<Group> groups, List<List<WriteOutcome>> results) {
             for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
                 Group group = groups.get(groupIndex);
                 Iterator<Integer> indexes = group.indexes().iterator();
+Iterator<WriteOperation> operations = group.operations().iterator();
                 for (WriteOutcome outcome : results.get(groupIndex)) {
                     outcomes.set(indexes.next(), outcome);
-                    if (outcome instanceof WriteOutcome.Failed failed
-                            && failed.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
-                        unsettledKeys.add(group.operations().getFirst().getKey());
-                    }
+                    WriteOperation operation = operations.next();
+if (!(outcome instanceof WriteOutcome.Failed failed)) {
+usage.recordWrite(operation);
+} else if (failed.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+unsettledKeys.add(operation.getKey());
+} else {
+usage.recordError(Keys.getWorkspaceId(operation.getKey()), failed.error().getCode());
+}
                 }
             }
         }

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
@@ -27,8 +28,10 @@ public final class WriteApi {
 
     private final LogWriter writer;
     private final Clock clock;
+private final WorkspaceLimiter limiter;
 
-    public WriteApi(LogWriter writer, Clock clock) {
+    public WriteApi(LogWriter writer, WorkspaceLimiter limiter, Clock clock) {
+this.limiter = limiter;
         this.writer = writer;
         this.clock = clock;
     }
@@ -36,8 +39,10 @@ public final class WriteApi {
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
         ByteString key = request.createDocumentKey();
         writer.requirePutCapacity(key, request.getAdmission().isLightWorkspace());
-        OperationFields fields = parseFields(request);
-        WriteOperation operation = fields.buildPutWithoutText(key);
+        String workspaceId = request.getPathParameter("workspace_id");
+limiter.admitWrite(workspaceId);
+OperationFields fields = parseFields(request);
+WriteOperation operation = limiter.addQuota(workspaceId, fields.buildPutWithoutText(key));
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         CompletableFuture<Long> written =
                 fields.mayBecomeDelta(operation) && writer.encodesEdit(operation, fields.getText().length)
@@ -48,7 +53,11 @@ public final class WriteApi {
     }
 
     public CompletableFuture<HttpResponse> patchDocument(ApiRequest request) {
-        return writeOperation(parseFields(request).buildPatch(request.createDocumentKey()));
+        WriteOperation operation = parseFields(request).buildPatch(request.createDocumentKey());
+if (WorkspaceLimiter.isLimited(operation)) {
+limiter.admitWrite(request.getPathParameter("workspace_id"));
+}
+return writeOperation(operation);
     }
 
     public CompletableFuture<HttpResponse> deleteDocument(ApiRequest request) {

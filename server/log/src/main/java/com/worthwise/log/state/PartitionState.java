@@ -1,5 +1,6 @@
 package com.worthwise.log.state;
 
+import com.worthwise.log.message.WorkspaceUpdate;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
 import com.worthwise.log.message.BacklogSummary;
@@ -52,6 +53,7 @@ public final class PartitionState {
     private final Database database;
     private final Listener listener;
     private final VersionMap versionMap;
+private final LargestWorkspaces largestWorkspaces = new LargestWorkspaces(this);
     private volatile AppliedState applied;
     private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
@@ -91,7 +93,11 @@ public final class PartitionState {
         return backlogSummary;
     }
 
-    public AppliedState getApplied() {
+    public LargestWorkspaces getLargestWorkspaces() {
+return largestWorkspaces;
+}
+
+public AppliedState getApplied() {
         return applied;
     }
 
@@ -135,7 +141,10 @@ public final class PartitionState {
                 .build();
         OutcomeBatch rows = new OutcomeBatch(outcomes, listener.isPurging() ? database : null);
         rows.commitRows(versionMap, batch -> writeBatch(database, batch, position));
-        publishChanges(outcomes, position);
+        for (WorkspaceUpdate workspace : outcomes.getWorkspacesList()) {
+largestWorkspaces.offerRow(workspace.getKey(), workspace.getRow());
+}
+publishChanges(outcomes, position);
         publishState(position, applied.partition());
         if (rows.isPurgeQueued()) {
             listener.onPurgeQueued();
@@ -227,7 +236,8 @@ public final class PartitionState {
         if (rangeReduced) {
             listener.onPurgeQueued();
             versionMap.resetState(position.getAppliedVersion());
-            listener.onVersionMapReset();
+            largestWorkspaces.reset();
+listener.onVersionMapReset();
         }
     }
 
@@ -252,7 +262,8 @@ public final class PartitionState {
         publishState(position, applied.partition());
         if (loadEnded) {
             listener.onPurgeQueued();
-            listener.onVersionMapReset();
+            largestWorkspaces.reset();
+listener.onVersionMapReset();
         }
         return Optional.ofNullable(refusal);
     }
@@ -423,7 +434,8 @@ public final class PartitionState {
         if (!applied.copying()) {
             copyProgress = new CatchUpProgress();
             listener.onPurgeQueued();
-            listener.onVersionMapReset();
+            largestWorkspaces.reset();
+listener.onVersionMapReset();
         }
         return !applied.copying();
     }

@@ -79,7 +79,12 @@ final class WriteEntry {
             return Decision.createResult(Outcome.BASE_REPLACED, 0);
         }
         Decision decision = transaction.evaluateOperation(operation, prepared.textStatus());
-        Outcome refusal = reservation.admitOperation(operation, decision, deferrable);
+        if (operation.hasMaxChunks() && transaction.exceedsChunkCount(decision, operation.getMaxChunks())) {
+// The refusal describes rows, so it waits for the entry.
+admittedCount++;
+return Decision.createResult(Outcome.QUOTA_EXCEEDED, 0);
+}
+Outcome refusal = reservation.admitOperation(operation, decision, deferrable);
         if (refusal != null) {
             return Decision.createResult(refusal, 0);
         }

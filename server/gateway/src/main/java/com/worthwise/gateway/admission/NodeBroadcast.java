@@ -1,0 +1,54 @@
+package com.worthwise.gateway.admission;
+
+import java.util.concurrent.CompletableFuture;
+import com.worthwise.routing.DirectoryCache;
+import java.time.Duration;
+import com.worthwise.runtime.Futures;
+import java.util.List;
+import com.google.protobuf.MessageLite;
+import com.worthwise.runtime.NodeEnvironment;
+import java.util.Optional;
+import com.worthwise.runtime.rpc.RpcMethod;
+/** Sends a message to every registered node, this one included. Thread-safe. */
+public final class NodeBroadcast {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeEnvironment environment;
+    private final DirectoryCache directory;
+
+    /** {@code partial} is true if a node is missing from {@code responses}. */
+    public record Result<R>(List<R> responses, boolean partial) {}
+
+    public NodeBroadcast(NodeEnvironment environment, DirectoryCache directory) {
+        this.environment = environment;
+        this.directory = directory;
+    }
+
+    /** Returns the responses that arrive within 2 s. The future never fails. */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(RpcMethod<Q, R> method, Q request) {
+        return callNodes(method, request, TIMEOUT);
+    }
+
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(RpcMethod<Q, R> method, Q request, Duration timeout) {
+        return Futures.collectResults(directory.listNodeAddresses().stream()
+                        .map(address -> environment.getTransport().call(address, method, request, timeout)
+                                .thenApply(Optional::of)
+                                .exceptionally(_ -> Optional.empty()))
+                        .toList())
+                .thenApply(outcomes -> new Result<>(
+                        outcomes.stream().flatMap(Optional::stream).toList(),
+                        outcomes.stream().anyMatch(Optional::isEmpty)));
+    }
+
+    <Q extends MessageLite> void sendToOtherNodes(RpcMethod<Q, ?> method, Q message) {
+        for (String address : directory.listNodeAddresses()) {
+            if (!address.equals(environment.getAddress())) {
+                environment.getTransport().send(address, method, message);
+            }
+        }
+    }
+
+    int countNodes() {
+        return directory.listNodeAddresses().size();
+    }
+}

@@ -1,0 +1,10 @@
+/**
+ * Decides which workspaces' requests a gateway runs.
+ *
+ * <p>{@link com.worthwise.gateway.admission.WorkspaceLimiter} enforces the configured limits. It never refuses a delete or a patch
+ * of readers. {@link com.worthwise.gateway.admission.UsageRecorder} charges each request to its workspace.
+ */
+@NullMarked
+package com.worthwise.gateway.admission;
+
+import org.jspecify.annotations.NullMarked;
