@@ -61,6 +61,17 @@ def test_asynchronous_batch_and_listing():
     assert asyncio.run(write_and_list()) == document_ids
 
 
+def test_limits_and_top_workspaces():
+    workspace_id = str(uuid.uuid4())
+    with connect_client(WorthwiseClient) as client:
+        client.admin.put_limits(workspace_id, max_chunks=0)
+        assert client.admin.get_limits(workspace_id)["max_chunks"] == 0
+        with pytest.raises(WorthwiseError, match="403 quota_exceeded"):
+            client.put_document(workspace_id, "page", text="text")
+        top = client.admin.list_top_workspaces("refusals", 1000)
+        assert workspace_id in [entry["workspace_id"] for entry in top["workspaces"]]
+
+
 def test_administration():
     workspace_id = str(uuid.uuid4())
     with connect_client(WorthwiseClient) as client:

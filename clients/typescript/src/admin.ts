@@ -1,5 +1,5 @@
 import { type Effect, encodeId, type GatewayPool, timers } from "./gateways.js";
-import type { ApiKey, BackupStatus, ClusterStatus, Operation, RestoreRequest, Store } from "./types.js";
+import type { ApiKey, BackupStatus, ClusterStatus, Operation, RestoreRequest, Store, TopWorkspaces, UsageMeasure, WorkspaceLimits } from "./types.js";
 
 const POLL_INTERVAL_MS = 200;
 
@@ -86,6 +86,19 @@ export class AdminClient {
 
   async revokeKey(keyId: string): Promise<void> {
     await this.#sendRequest("DELETE", `keys/${encodeId(keyId)}`, "idempotent_write");
+  }
+
+  async listTopWorkspaces(by: UsageMeasure, limit = 10): Promise<TopWorkspaces> {
+    return this.#sendRequest("GET", `top-workspaces?${new URLSearchParams({ by, limit: String(limit) })}`, "read");
+  }
+
+  async getLimits(workspaceId: string): Promise<WorkspaceLimits> {
+    return this.#sendRequest("GET", `workspaces/${encodeId(workspaceId)}/limits`, "read");
+  }
+
+  /** Replaces all limits of the workspace. An omitted or null one gets the cluster's default. */
+  async putLimits(workspaceId: string, limits: Partial<WorkspaceLimits>): Promise<WorkspaceLimits> {
+    return this.#sendRequest("PUT", `workspaces/${encodeId(workspaceId)}/limits`, "idempotent_write", limits);
   }
 
   async #startOperation(collection: string, effect: Effect, body: object): Promise<string> {

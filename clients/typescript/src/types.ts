@@ -231,3 +231,18 @@ export interface RestoreRequest {
   overwrite?: boolean;
   cancel?: boolean;
 }
+
+export type UsageMeasure = "chunks" | "searches" | "writes" | "cpu" | "refusals";
+
+export interface TopWorkspaces {
+  workspaces: { workspace_id: string; value: number }[];
+  /** True if a node did not report its part of the rates. */
+  partial: boolean;
+}
+
+/** Null is unlimited. */
+export interface WorkspaceLimits {
+  searches_per_second: number | null;
+  writes_per_second: number | null;
+  max_chunks: number | null;
+}

@@ -98,6 +98,15 @@ test("creates, lists and revokes a key", async () => {
   assert.equal((await client.admin.listKeys()).find((key) => key.key_id === keyId)?.revoked, true);
 });
 
+test("limits a workspace, and lists its refusals", async () => {
+  const workspaceId = randomUUID();
+  await client.admin.putLimits(workspaceId, { max_chunks: 0 });
+  assert.equal((await client.admin.getLimits(workspaceId)).max_chunks, 0);
+  await assert.rejects(client.putDocument(workspaceId, "page", { text: "text" }), /quota_exceeded/);
+  const { workspaces } = await client.admin.listTopWorkspaces("refusals", 1000);
+  assert.ok(workspaces.some((entry) => entry.workspace_id === workspaceId));
+});
+
 test("the example cites only pages that the user may read", async () => {
   const workspaceId = randomUUID();
   await client.putDocument(workspaceId, "board", {

@@ -8,7 +8,19 @@ from typing import Any, Unpack, cast
 from worthwise._gateways import ApiRequest, GatewayPool, encode_id
 from worthwise._json import encode_json
 from worthwise._problems import Effect
-from worthwise.types import ApiKey, BackupStatus, ClusterStatus, KeyRequest, NewApiKey, Operation, RestoreRequest, Store
+from worthwise.types import (
+    ApiKey,
+    BackupStatus,
+    ClusterStatus,
+    KeyRequest,
+    NewApiKey,
+    Operation,
+    RestoreRequest,
+    Store,
+    TopWorkspaces,
+    UsageMeasure,
+    WorkspaceLimits,
+)
 
 _POLL_INTERVAL = 0.2
 
@@ -77,6 +89,19 @@ class AsyncAdminClient:
 
     async def revoke_key(self, key_id: str) -> None:
         await self._send_request("DELETE", f"keys/{encode_id(key_id)}", Effect.IDEMPOTENT_WRITE)
+
+    async def list_top_workspaces(self, by: UsageMeasure, limit: int = 10) -> TopWorkspaces:
+        path = f"top-workspaces?by={encode_id(by)}&limit={limit:d}"
+        return cast(TopWorkspaces, await self._send_request("GET", path, Effect.READ))
+
+    async def get_limits(self, workspace_id: str) -> WorkspaceLimits:
+        path = f"workspaces/{encode_id(workspace_id)}/limits"
+        return cast(WorkspaceLimits, await self._send_request("GET", path, Effect.READ))
+
+    async def put_limits(self, workspace_id: str, **limits: Unpack[WorkspaceLimits]) -> WorkspaceLimits:
+        """Replaces all limits of the workspace. One that is omitted or None gets the cluster's default."""
+        path = f"workspaces/{encode_id(workspace_id)}/limits"
+        return cast(WorkspaceLimits, await self._send_request("PUT", path, Effect.IDEMPOTENT_WRITE, limits))
 
     async def _start_operation(self, collection: str, effect: Effect, fields: Mapping[str, object]) -> str:
         body = {name: value for name, value in fields.items() if value is not None}

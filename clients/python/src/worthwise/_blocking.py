@@ -105,6 +105,9 @@ class AdminClient(_BlockingFacade[AsyncAdminClient]):
     create_key = _wrap_call(AsyncAdminClient.create_key)
     list_keys = _wrap_call(AsyncAdminClient.list_keys)
     revoke_key = _wrap_call(AsyncAdminClient.revoke_key)
+    list_top_workspaces = _wrap_call(AsyncAdminClient.list_top_workspaces)
+    get_limits = _wrap_call(AsyncAdminClient.get_limits)
+    put_limits = _wrap_call(AsyncAdminClient.put_limits)
 
 
 class WorthwiseClient(_BlockingFacade[AsyncWorthwiseClient]):

@@ -266,3 +266,25 @@ RestoreRequest = TypedDict(
     },
     total=False,
 )
+
+
+UsageMeasure = Literal["chunks", "searches", "writes", "cpu", "refusals"]
+
+
+class WorkspaceValue(TypedDict):
+    workspace_id: str
+    value: float
+
+
+class TopWorkspaces(TypedDict):
+    workspaces: list[WorkspaceValue]
+    # True if a node did not report its part of the rates.
+    partial: bool
+
+
+class WorkspaceLimits(TypedDict, total=False):
+    """A response has every field, and None for an unlimited one."""
+
+    searches_per_second: int | None
+    writes_per_second: int | None
+    max_chunks: int | None

@@ -127,7 +127,25 @@ public final class AdminClient {
                 JsonNode.class);
     }
 
-    private String startOperation(String collection, Object body, boolean idempotent) {
+    /** {@code measure} is {@code chunks}, {@code searches}, {@code writes}, {@code cpu} or {@code refusals}. */
+public TopWorkspaces listTopWorkspaces(String measure, int limit) {
+return gateways.sendRequest(ApiRequest.ofRead("/v1/admin/top-workspaces?by=" + encodeComponent(measure) + "&limit=" + limit), TopWorkspaces.class);
+}
+
+public WorkspaceLimits getLimits(String workspaceId) {
+return gateways.sendRequest(ApiRequest.ofRead(createLimitsPath(workspaceId)), WorkspaceLimits.class);
+}
+
+/** Replaces all limits of the workspace, and returns those that are then in effect. */
+public WorkspaceLimits putLimits(String workspaceId, WorkspaceLimits limits) {
+return gateways.sendRequest(ApiRequest.ofWrite("PUT", createLimitsPath(workspaceId), limits, null, true), WorkspaceLimits.class);
+}
+
+private static String createLimitsPath(String workspaceId) {
+return "/v1/admin/workspaces/" + encodeComponent(workspaceId) + "/limits";
+}
+
+private String startOperation(String collection, Object body, boolean idempotent) {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
                         StartedOperation.class)

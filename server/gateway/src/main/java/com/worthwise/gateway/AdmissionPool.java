@@ -165,7 +165,12 @@ final class AdmissionPool {
                             > Math.max(BULK_WORKSPACE_BYTES, BULK_REQUEST_BYTES * slot.getTenantAmount());
         }
 
-        /** Frees the slot. The memory stays charged until its owner closes it. */
+        /** Returns {@link #NO_WORKSPACE} if the request has none, or is a batch that has not been parsed. */
+String getWorkspaceId() {
+return workspaceId;
+}
+
+/** Frees the slot. The memory stays charged until its owner closes it. */
         void release() {
             synchronized (this) {
                 released = true;

@@ -1,5 +1,8 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.UsageRecorder;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.auth.Permissions;
@@ -53,6 +56,8 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final RouteTable routes;
     private final FairPool memoryPool;
     private final SlowRequestLog slowLog;
+private final WorkspaceLimiter limiter;
+private final UsageRecorder usage;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -66,11 +71,15 @@ public final class GatewayService implements RoleService, HttpHandler {
         memoryPool = new FairPool(context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS));
         slowLog = new SlowRequestLog(
                 clock, context.environment().getSettings().get(GatewaySettings.SLOW_REQUEST_THRESHOLD));
-        routes = new RouteTable(context, embedder, directory, metrics);
+        NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
+limiter = new WorkspaceLimiter(context, broadcast);
+usage = new UsageRecorder(context.meter());
+routes = new RouteTable(context, embedder, directory, metrics, broadcast, limiter);
     }
 
     @Override
     public void start() {
+limiter.start();
         context.environment()
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
@@ -125,8 +134,14 @@ public final class GatewayService implements RoleService, HttpHandler {
     @Override
     public void recordRefusal(HttpRequest head, HttpResponse refusal) {
         Route route = null;
-        try {
-            route = routes.findRoute(head.method(), splitApiPath(head.uri()));
+try {
+String[] path = splitApiPath(head.uri());
+route = routes.findRoute(head.method(), path);
+if (route != null && refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
+String workspaceId = route.extractWorkspaceId(path);
+authenticator.authenticateRequest(head.headers()).requireWorkspace(workspaceId);
+usage.recordError(workspaceId, ErrorCode.OVERLOADED);
+}
             if (route != null && route.isAudited()) {
                 AuditLog.recordResponse(
                         route,
@@ -151,7 +166,8 @@ public final class GatewayService implements RoleService, HttpHandler {
             if (route == null || !routes.isSheddable(route, route.extractWorkspaceId(path))) {
                 return null;
             }
-            countError(route, ErrorCode.OVERLOADED);
+            usage.recordError(route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
+countError(route, ErrorCode.OVERLOADED);
             return NO_CPU_RESPONSE;
         } catch (ApiException _) {
             // It is not a request of the API, or handleRequest reports the error.
@@ -181,7 +197,8 @@ public final class GatewayService implements RoleService, HttpHandler {
         }
         Route route = null;
         Permissions permissions = null;
-        try {
+String workspaceId = null;
+try {
             String[] path = splitApiPath(request.uri());
             permissions = authenticator.authenticateRequest(request.headers());
             memory.assignClient(permissions.keyId());
@@ -194,7 +211,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                 requireNoTimelineConflict();
             }
             ApiRequest apiRequest = new ApiRequest(request, route.extractParameters(path), route.acceptedInputs());
-            String workspaceId = apiRequest.findParameter("workspace_id");
+            workspaceId = apiRequest.findParameter("workspace_id");
             if (workspaceId != null) {
                 permissions.requireWorkspace(workspaceId);
             } else if (route.scope() != ApiKey.Scope.WRITE) {
@@ -203,6 +220,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
+            usage.recordError(Objects.requireNonNullElse(workspaceId, AdmissionPool.NO_WORKSPACE), e.getCode());
             return CompletableFuture.completedFuture(AuditLog.recordResponse(
                     route,
                     request.uri(),
@@ -224,9 +242,10 @@ public final class GatewayService implements RoleService, HttpHandler {
         RequestTrace trace = request.getTrace();
         RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(admitted -> route.handler().handleRequest(admitted, permissions), executor)
+                .thenComposeAsync(admitted -> usage.measureHandler(route.isTenantRequest() ? permit::getWorkspaceId : () -> AdmissionPool.NO_WORKSPACE, () -> route.handler().handleRequest(admitted, permissions)), executor)
                 .handle((result, failure) -> {
                     permit.release();
+recordUsage(route, permit.getWorkspaceId(), result, failure);
                     long durationNanos = clock.getMonotonicNanos() - startNanos;
                     route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
@@ -246,7 +265,19 @@ public final class GatewayService implements RoleService, HttpHandler {
                 });
     }
 
-    private HttpResponse refuseUnknownRoute(String method, String[] path) {
+    /** The write path records each operation itself. */
+private void recordUsage(Route route, String workspaceId, HttpResponse result, @Nullable Throwable failure) {
+if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
+return;
+}
+if (failure == null && !route.isWrite()) {
+usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
+} else if (failure != null && ApiException.isRefusal(failure)) {
+usage.recordError(workspaceId, ErrorCode.OVERLOADED);
+}
+}
+
+private HttpResponse refuseUnknownRoute(String method, String[] path) {
         String allowedMethods = String.join(", ", routes.listMethods(path));
         if (allowedMethods.isEmpty()) {
             throw createUnknownPathError(String.join("/", path));

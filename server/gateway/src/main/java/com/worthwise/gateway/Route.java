@@ -36,7 +36,12 @@ record Route(
         return !method.equals("GET") && (scope == ApiKey.Scope.WRITE || segments.contains("keys"));
     }
 
-    boolean isSearch() {
+    /** Returns true if a request counts as usage of its workspace. */
+boolean isTenantRequest() {
+return scope != ApiKey.Scope.ADMIN;
+}
+
+boolean isSearch() {
 return segments.getLast().equals("search");
 }
 

@@ -1,5 +1,8 @@
 package com.worthwise.log;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -15,7 +18,7 @@ import java.util.function.Supplier;
 
 /** The meters of the log role. */
 final class LogMetrics implements WriteContext.Metrics {
-    private final List<Counter> operationsByOutcome;
+    private final Map<Outcome, Counter> operationsByOutcome = new EnumMap<>(Outcome.class);
     private final DistributionSummary entryOperations;
     private final Counter deltas;
     private final Counter repairedTexts;
@@ -26,13 +29,12 @@ final class LogMetrics implements WriteContext.Metrics {
     private final Counter compactedFeedBatches;
 
     LogMetrics(MeterRegistry registry, Supplier<Number> backlogChunkCount, Supplier<Number> versionMapBytes) {
-        operationsByOutcome = Arrays.stream(Outcome.values())
+        Arrays.stream(Outcome.values())
                 .filter(outcome -> outcome != Outcome.UNRECOGNIZED)
-                .map(outcome -> Counter.builder("worthwise.log.operations")
+                .forEach(outcome -> operationsByOutcome.put(outcome, Counter.builder("worthwise.log.operations")
                         .description("Write operations at partition leaders")
                         .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
-                        .register(registry))
-                .toList();
+                        .register(registry)));
         entryOperations = DistributionSummary.builder("worthwise.log.entry.operations")
                 .description("Write operations in one log entry")
                 .register(registry);
@@ -61,7 +63,7 @@ final class LogMetrics implements WriteContext.Metrics {
 
     @Override
     public void recordOutcome(Outcome outcome) {
-        operationsByOutcome.get(outcome.getNumber()).increment();
+        Objects.requireNonNull(operationsByOutcome.get(outcome)).increment();
     }
 
     void recordOverloadedRequest() {

@@ -268,7 +268,7 @@ return ranking.toBuilder().setEndKey(range.getEndKey()).build();
     private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
         return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), reader -> {
             RestoreSteps.requireNoFence(reader.readPosition(), key);
-return context.getMeter().measureWork(Keys.getWorkspaceId(key), () -> query.apply(reader));
+return context.getMeter().measureWork(() -> Keys.getWorkspaceId(key), () -> query.apply(reader));
         }));
     }
 

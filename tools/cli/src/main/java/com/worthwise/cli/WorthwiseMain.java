@@ -1,5 +1,7 @@
 package com.worthwise.cli;
 
+import com.worthwise.cli.admin.LimitsCommand;
+import com.worthwise.cli.admin.TopCommand;
 import com.worthwise.cli.admin.BackupCommand;
 import com.worthwise.cli.admin.KeyCommand;
 import com.worthwise.cli.admin.OperationCommand;
@@ -69,7 +71,7 @@ public final class WorthwiseMain {
             OperationCommand.Drain.class,
             OperationCommand.Compact.class,
             UpgradeCommand.class,
-            KeyCommand.class,
+            TopCommand.class, LimitsCommand.class, KeyCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class,
             QuarantineCommand.class);

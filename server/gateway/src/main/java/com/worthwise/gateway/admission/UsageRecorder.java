@@ -1,5 +1,6 @@
 package com.worthwise.gateway.admission;
 
+import java.util.function.Supplier;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.UsageMeasure;
@@ -23,7 +24,12 @@ public final class UsageRecorder {
         this.meter = meter;
     }
 
-    /** Records a successful response of {@code responseBytes} to a read. */
+    /** Times {@code handler}. {@code workspaceId} is read afterwards, because a batch has none before it is parsed. */
+public <R> R measureHandler(Supplier<String> workspaceId, Supplier<R> handler) {
+return meter.measureWork(workspaceId, handler);
+}
+
+/** Records a successful response of {@code responseBytes} to a read. */
     public void recordRead(String workspaceId, boolean search, long responseBytes) {
         if (search) {
             meter.countEvent(workspaceId, UsageMeasure.SEARCHES);
@@ -40,7 +46,7 @@ public final class UsageRecorder {
 
     /** Counts {@code code} if it is the refusal of a limit or of an overload. An empty {@code workspaceId} is ignored. */
     public void recordError(String workspaceId, ErrorCode code) {
-        if (!workspaceId.isEmpty() && (code.getStatus() == ErrorCode.OVERLOADED.getStatus() || code == ErrorCode.QUOTA_EXCEEDED)) {
+        if (!workspaceId.isEmpty() && code.isCapacityRefusal()) {
             meter.countEvent(workspaceId, UsageMeasure.REFUSALS);
         }
     }

@@ -41,7 +41,12 @@ RATE_LIMITED(429),
         return code;
     }
 
-    /** Returns true if the request had no effect and the same request can succeed later. */
+    /** Returns true for the refusal of a limit or of an overload. */
+public boolean isCapacityRefusal() {
+return status == 429 || this == QUOTA_EXCEEDED;
+}
+
+/** Returns true if the request had no effect and the same request can succeed later. */
     boolean isRetryableRefusal() {
         return status == 429 || status == 503;
     }

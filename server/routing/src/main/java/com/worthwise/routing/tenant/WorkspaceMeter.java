@@ -42,21 +42,24 @@ public final class WorkspaceMeter {
         currentSecond.addAmount(workspaceId, measure, 1);
     }
 
-    /** Records work that used {@code cpuNanos} of a core, and that occupied a thread for {@code busyNanos}. */
+    /** Records work that used {@code cpuNanos} of a core, and that occupied a thread for {@code busyNanos}. An empty {@code workspaceId} is ignored. */
     public synchronized void recordWork(String workspaceId, long cpuNanos, long busyNanos) {
+if (workspaceId.isEmpty()) {
+return;
+}
         advanceTime();
         currentSecond.addAmount(workspaceId, UsageMeasure.CPU_NANOS, cpuNanos);
         currentSecond.addAmount(workspaceId, UsageMeasure.BUSY_NANOS, busyNanos);
     }
 
     /** Returns the result of {@code work}, which runs on the calling thread, and records its times. */
-    public <R> R measureWork(String workspaceId, Supplier<R> work) {
+    public <R> R measureWork(Supplier<String> workspaceId, Supplier<R> work) {
         long startNanos = clock.getMonotonicNanos();
         long startCpuNanos = clock.getThreadCpuNanos();
         try {
             return work.get();
         } finally {
-            recordWork(workspaceId, clock.getThreadCpuNanos() - startCpuNanos, clock.getMonotonicNanos() - startNanos);
+            recordWork(workspaceId.get(), clock.getThreadCpuNanos() - startCpuNanos, clock.getMonotonicNanos() - startNanos);
         }
     }
 

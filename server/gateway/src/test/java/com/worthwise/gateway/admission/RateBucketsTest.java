@@ -1,0 +1,45 @@
+package com.worthwise.gateway.admission;
+
+import com.worthwise.runtime.Clock;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import com.worthwise.routing.tenant.WorkspaceRankings;
+import static org.assertj.core.api.Assertions.assertThat;
+class RateBucketsTest {
+    private long nowNanos;
+    private final Clock clock = new Clock() {
+        @Override
+        public long getMonotonicNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return 0;
+        }
+    };
+    private final RateBuckets buckets = new RateBuckets(clock, _ -> 100);
+
+    @Test
+    void boundsItsBucketsAndReportsOnlyTheWorkspaceNearItsRate() {
+        int admittedCount = 0;
+        for (int index = 0; index < 100_000; index++) {
+            assertThat(buckets.tryAcquire("workspace" + index)).isTrue();
+            admittedCount += buckets.tryAcquire("busy") ? 1 : 0;
+        }
+
+        assertThat(admittedCount).isEqualTo(100);
+        assertThat(buckets.getBucketCount()).isEqualTo(RateBuckets.MAX_BUCKET_COUNT);
+        assertThat(buckets.takeReport(3)).containsExactly(WorkspaceRankings.createValue("busy", 100));
+    }
+
+    @Test
+    void repaysWhatOtherGatewaysHaveAdmittedAboveTheRate() {
+        buckets.applyReport(List.of(WorkspaceRankings.createValue("busy", 300)));
+
+        nowNanos += 2_000_000_000;
+        assertThat(buckets.tryAcquire("busy")).isFalse();
+        nowNanos += 20_000_000;
+        assertThat(buckets.tryAcquire("busy")).isTrue();
+    }
+}
