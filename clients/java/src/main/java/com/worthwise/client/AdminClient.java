@@ -1,5 +1,7 @@
 package com.worthwise.client;
 
+import com.worthwise.client.model.TopWorkspaces;
+import com.worthwise.client.model.WorkspaceLimits;
 import static com.worthwise.client.ApiRequest.encodeComponent;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Timeout;
 import com.worthwise.client.WorthwiseClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.worthwise.client.WorkspaceLimits;
-import com.worthwise.client.Document;
+import com.worthwise.client.model.WorkspaceLimits;
+import com.worthwise.client.model.Document;
 
 @ExtendWith(ClusterExtension.class)
 @Timeout(300)

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import picocli.CommandLine.Option;
 import com.worthwise.cli.terminal.TerminalText;
-import com.worthwise.client.WorkspaceLimits;
+import com.worthwise.client.model.WorkspaceLimits;
 import com.worthwise.client.WorthwiseClient;
 @Command(
         name = "limits",

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Option;
 import com.worthwise.cli.terminal.TerminalText;
-import com.worthwise.client.TopWorkspaces;
+import com.worthwise.client.model.TopWorkspaces;
 import com.worthwise.client.WorthwiseClient;
 @Command(name = "top", description = "List the workspaces that use the most.")
 public final class TopCommand extends ClientCommand {

@@ -1,4 +1,4 @@
-package com.worthwise.client;
+package com.worthwise.client.model;
 
 import org.jspecify.annotations.Nullable;
 /** The limits of one workspace, for the whole cluster. Null is the cluster's default in a request, and unlimited in a response. */

@@ -1,4 +1,4 @@
-package com.worthwise.client;
+package com.worthwise.client.model;
 
 import java.math.BigDecimal;
 import java.util.List;
