@@ -1,5 +1,15 @@
 import { type Effect, encodeId, type GatewayPool, timers } from "./gateways.js";
-import type { ApiKey, BackupStatus, ClusterStatus, Operation, RestoreRequest, Store, TopWorkspaces, UsageMeasure, WorkspaceLimits } from "./types.js";
+import type {
+  ApiKey,
+  BackupStatus,
+  ClusterStatus,
+  Operation,
+  RestoreRequest,
+  Store,
+  TopWorkspaces,
+  UsageMeasure,
+  WorkspaceLimits,
+} from "./types.js";
 
 const POLL_INTERVAL_MS = 200;
 

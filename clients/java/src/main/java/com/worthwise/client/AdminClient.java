@@ -1,7 +1,5 @@
 package com.worthwise.client;
 
-import com.worthwise.client.model.TopWorkspaces;
-import com.worthwise.client.model.WorkspaceLimits;
 import static com.worthwise.client.ApiRequest.encodeComponent;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,8 @@ import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.client.model.TopWorkspaces;
+import com.worthwise.client.model.WorkspaceLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -130,24 +130,27 @@ public final class AdminClient {
     }
 
     /** {@code measure} is {@code chunks}, {@code searches}, {@code writes}, {@code cpu} or {@code refusals}. */
-public TopWorkspaces listTopWorkspaces(String measure, int limit) {
-return gateways.sendRequest(ApiRequest.ofRead("/v1/admin/top-workspaces?by=" + encodeComponent(measure) + "&limit=" + limit), TopWorkspaces.class);
-}
+    public TopWorkspaces listTopWorkspaces(String measure, int limit) {
+        return gateways.sendRequest(
+                ApiRequest.ofRead("/v1/admin/top-workspaces?by=" + encodeComponent(measure) + "&limit=" + limit),
+                TopWorkspaces.class);
+    }
 
-public WorkspaceLimits getLimits(String workspaceId) {
-return gateways.sendRequest(ApiRequest.ofRead(createLimitsPath(workspaceId)), WorkspaceLimits.class);
-}
+    public WorkspaceLimits getLimits(String workspaceId) {
+        return gateways.sendRequest(ApiRequest.ofRead(createLimitsPath(workspaceId)), WorkspaceLimits.class);
+    }
 
-/** Replaces all limits of the workspace, and returns those that are then in effect. */
-public WorkspaceLimits putLimits(String workspaceId, WorkspaceLimits limits) {
-return gateways.sendRequest(ApiRequest.ofWrite("PUT", createLimitsPath(workspaceId), limits, null, true), WorkspaceLimits.class);
-}
+    /** Replaces all limits of the workspace, and returns those that are then in effect. */
+    public WorkspaceLimits putLimits(String workspaceId, WorkspaceLimits limits) {
+        return gateways.sendRequest(
+                ApiRequest.ofWrite("PUT", createLimitsPath(workspaceId), limits, null, true), WorkspaceLimits.class);
+    }
 
-private static String createLimitsPath(String workspaceId) {
-return "/v1/admin/workspaces/" + encodeComponent(workspaceId) + "/limits";
-}
+    private static String createLimitsPath(String workspaceId) {
+        return "/v1/admin/workspaces/" + encodeComponent(workspaceId) + "/limits";
+    }
 
-private String startOperation(String collection, Object body, boolean idempotent) {
+    private String startOperation(String collection, Object body, boolean idempotent) {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
                         StartedOperation.class)

@@ -132,7 +132,7 @@ final class ControllerLeader {
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses())
                 .putAllSilentNodeEpochs(silentNodeEpochs)
-.setLimitsDigest(context.state.getLimits().getDigest())
+                .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
                 .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
@@ -201,10 +201,10 @@ final class ControllerLeader {
     }
 
     LimitRegistry getLimits() {
-return new LimitRegistry(context);
-}
+        return new LimitRegistry(context);
+    }
 
-RestoreRegistry getRestores() {
+    RestoreRegistry getRestores() {
         return new RestoreRegistry(context);
     }
 

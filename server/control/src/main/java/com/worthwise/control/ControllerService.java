@@ -1,6 +1,5 @@
 package com.worthwise.control;
 
-import com.worthwise.protocol.TenantMethods;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.LocalReplicas;
@@ -11,6 +10,7 @@ import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.GetClusterStatusRequest;
@@ -121,10 +121,15 @@ public final class ControllerService implements RoleService {
         registerLeaderHandler(ControlMethods.GET_API_KEY, ControllerLeader::getApiKey);
         registerLeaderHandler(ControlMethods.PUT_API_KEY, ControllerLeader::putApiKey);
         registerLeaderHandler(ControlMethods.LIST_API_KEYS, (current, _) -> current.listApiKeys());
-        registerLeaderHandler(TenantMethods.PUT_LIMITS, (current, limits) -> current.getLimits().putLimits(limits));
-registerLeaderHandler(TenantMethods.GET_LIMITS, (current, request) -> current.getLimits().getLimits(request.getWorkspaceId()));
-registerLeaderHandler(TenantMethods.LIST_LIMITS, (current, _) -> current.getLimits().listLimits());
-registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
+        registerLeaderHandler(
+                TenantMethods.PUT_LIMITS,
+                (current, limits) -> current.getLimits().putLimits(limits));
+        registerLeaderHandler(
+                TenantMethods.GET_LIMITS,
+                (current, request) -> current.getLimits().getLimits(request.getWorkspaceId()));
+        registerLeaderHandler(
+                TenantMethods.LIST_LIMITS, (current, _) -> current.getLimits().listLimits());
+        registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
         registerLeaderHandler(ControlMethods.REPLACE_PARTITION, ControllerLeader::replacePartition);
         registerLeaderHandler(ControlMethods.READMIT_NODE, ControllerLeader::readmitNode);
         registerLeaderHandler(ControlMethods.REGISTER_NODE, ControllerLeader::registerNode);

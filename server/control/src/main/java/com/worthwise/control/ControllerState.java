@@ -1,7 +1,5 @@
 package com.worthwise.control;
 
-import com.worthwise.routing.tenant.LimitTable;
-import com.worthwise.protocol.message.WorkspaceLimits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.control.message.ControllerCommand;
@@ -15,7 +13,9 @@ import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.routing.PartitionIndex;
+import com.worthwise.routing.tenant.LimitTable;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
@@ -62,7 +62,7 @@ final class ControllerState {
     private final Map<String, Long> apiKeyVersionsById = new ConcurrentSkipListMap<>();
     private final Map<String, ModelRecord> models = new ConcurrentSkipListMap<>();
     private final EpochTable epochs = new EpochTable();
-private final LimitTable limits = new LimitTable();
+    private final LimitTable limits = new LimitTable();
     private volatile StateRow.Counters counters = StateRow.Counters.getDefaultInstance();
 
     ControllerState(Database database) {
@@ -144,10 +144,10 @@ private final LimitTable limits = new LimitTable();
     }
 
     LimitTable getLimits() {
-return limits;
-}
+        return limits;
+    }
 
-EpochTable getEpochs() {
+    EpochTable getEpochs() {
         return epochs;
     }
 
@@ -261,9 +261,9 @@ EpochTable getEpochs() {
             putRow(batch, StateRow.newBuilder().setModel(command.getModel()));
         }
         if (command.hasWorkspaceLimits()) {
-applyLimits(batch, command.getWorkspaceLimits());
-}
-if (command.hasApiKey()) {
+            applyLimits(batch, command.getWorkspaceLimits());
+        }
+        if (command.hasApiKey()) {
             ApiKey known = apiKeys.get(command.getApiKey().getKeyId());
             apiKeyVersionsById.put(command.getApiKey().getKeyId(), index);
             boolean revoked = command.getApiKey().getRevoked() || (known != null && known.getRevoked());
@@ -286,16 +286,16 @@ if (command.hasApiKey()) {
     }
 
     private void applyLimits(WriteBatch batch, WorkspaceLimits changed) {
-StateRow.Builder row = StateRow.newBuilder().setWorkspaceLimits(changed);
-if (LimitTable.isEmpty(changed)) {
-limits.putLimits(changed);
-deleteRow(batch, row);
-} else {
-putRow(batch, row);
-}
-}
+        StateRow.Builder row = StateRow.newBuilder().setWorkspaceLimits(changed);
+        if (LimitTable.isEmpty(changed)) {
+            limits.putLimits(changed);
+            deleteRow(batch, row);
+        } else {
+            putRow(batch, row);
+        }
+    }
 
-private boolean publishPartition(WriteBatch batch, long index, PartitionRecord partition) {
+    private boolean publishPartition(WriteBatch batch, long index, PartitionRecord partition) {
         PlannedPartition planned = plannedPartitions.get(partition.getLocation().getPartitionId());
         if (planned != null && planned.getAbandoned()) {
             return false;
@@ -410,7 +410,7 @@ private boolean publishPartition(WriteBatch batch, long index, PartitionRecord p
             case MODEL -> models.put(getModelKey(row.getModel()), row.getModel());
             case API_KEY -> apiKeys.put(row.getApiKey().getKeyId(), row.getApiKey());
             case WORKSPACE_LIMITS -> limits.putLimits(row.getWorkspaceLimits());
-case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
+            case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
             case ROW_NOT_SET -> throw new IllegalStateException("a row of the controller state has no content");
         }
     }
@@ -425,7 +425,7 @@ case EPOCH, BASE_EPOCH -> epochs.indexRow(row);
             case OPERATION -> row.getOperation().getStatus().getOperationId();
             case MODEL -> getModelKey(row.getModel());
             case API_KEY -> row.getApiKey().getKeyId();
-case WORKSPACE_LIMITS -> row.getWorkspaceLimits().getWorkspaceId();
+            case WORKSPACE_LIMITS -> row.getWorkspaceLimits().getWorkspaceId();
         };
         return (row.getRowCase().getNumber() + "/" + id).getBytes(StandardCharsets.UTF_8);
     }

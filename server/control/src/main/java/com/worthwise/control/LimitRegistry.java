@@ -1,13 +1,14 @@
 package com.worthwise.control;
 
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.control.message.ControllerCommand;
 import com.google.protobuf.Empty;
+import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.protocol.message.WorkspaceLimits;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.worthwise.routing.tenant.LimitTable;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.protocol.message.WorkspaceLimits;
-import com.worthwise.protocol.message.WorkspaceLimitsList;
+import java.util.concurrent.CompletableFuture;
+
 /** Stores and reads the limits of workspaces. Call it on the leader's loop. */
 final class LimitRegistry {
     private final LeaderContext context;

@@ -166,11 +166,11 @@ final class AdmissionPool {
         }
 
         /** Returns {@link #NO_WORKSPACE} if the request has none, or is a batch that has not been parsed. */
-String getWorkspaceId() {
-return workspaceId;
-}
+        String getWorkspaceId() {
+            return workspaceId;
+        }
 
-/** Frees the slot. The memory stays charged until its owner closes it. */
+        /** Frees the slot. The memory stays charged until its owner closes it. */
         void release() {
             synchronized (this) {
                 released = true;

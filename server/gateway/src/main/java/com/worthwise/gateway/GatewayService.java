@@ -1,9 +1,9 @@
 package com.worthwise.gateway;
 
+import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admission.NodeBroadcast;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
-import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.console.ConsoleFiles;
@@ -56,8 +56,8 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final RouteTable routes;
     private final FairPool memoryPool;
     private final SlowRequestLog slowLog;
-private final WorkspaceLimiter limiter;
-private final UsageRecorder usage;
+    private final WorkspaceLimiter limiter;
+    private final UsageRecorder usage;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -72,14 +72,14 @@ private final UsageRecorder usage;
         slowLog = new SlowRequestLog(
                 clock, context.environment().getSettings().get(GatewaySettings.SLOW_REQUEST_THRESHOLD));
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
-limiter = new WorkspaceLimiter(context, broadcast);
-usage = new UsageRecorder(context.meter());
-routes = new RouteTable(context, embedder, directory, metrics, broadcast, limiter);
+        limiter = new WorkspaceLimiter(context, broadcast);
+        usage = new UsageRecorder(context.meter());
+        routes = new RouteTable(context, embedder, directory, metrics, broadcast, limiter);
     }
 
     @Override
     public void start() {
-limiter.start();
+        limiter.start();
         context.environment()
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
@@ -134,14 +134,14 @@ limiter.start();
     @Override
     public void recordRefusal(HttpRequest head, HttpResponse refusal) {
         Route route = null;
-try {
-String[] path = splitApiPath(head.uri());
-route = routes.findRoute(head.method(), path);
-if (route != null && refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
-String workspaceId = route.extractWorkspaceId(path);
-authenticator.authenticateRequest(head.headers()).requireWorkspace(workspaceId);
-usage.recordError(workspaceId, ErrorCode.OVERLOADED);
-}
+        try {
+            String[] path = splitApiPath(head.uri());
+            route = routes.findRoute(head.method(), path);
+            if (route != null && refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
+                String workspaceId = route.extractWorkspaceId(path);
+                authenticator.authenticateRequest(head.headers()).requireWorkspace(workspaceId);
+                usage.recordError(workspaceId, ErrorCode.OVERLOADED);
+            }
             if (route != null && route.isAudited()) {
                 AuditLog.recordResponse(
                         route,
@@ -167,7 +167,7 @@ usage.recordError(workspaceId, ErrorCode.OVERLOADED);
                 return null;
             }
             usage.recordError(route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
-countError(route, ErrorCode.OVERLOADED);
+            countError(route, ErrorCode.OVERLOADED);
             return NO_CPU_RESPONSE;
         } catch (ApiException _) {
             // It is not a request of the API, or handleRequest reports the error.
@@ -197,8 +197,8 @@ countError(route, ErrorCode.OVERLOADED);
         }
         Route route = null;
         Permissions permissions = null;
-String workspaceId = null;
-try {
+        String workspaceId = null;
+        try {
             String[] path = splitApiPath(request.uri());
             permissions = authenticator.authenticateRequest(request.headers());
             memory.assignClient(permissions.keyId());
@@ -242,10 +242,14 @@ try {
         RequestTrace trace = request.getTrace();
         RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(admitted -> usage.measureHandler(route.isTenantRequest() ? permit::getWorkspaceId : () -> AdmissionPool.NO_WORKSPACE, () -> route.handler().handleRequest(admitted, permissions)), executor)
+                .thenComposeAsync(
+                        admitted -> usage.measureHandler(
+                                route.isTenantRequest() ? permit::getWorkspaceId : () -> AdmissionPool.NO_WORKSPACE,
+                                () -> route.handler().handleRequest(admitted, permissions)),
+                        executor)
                 .handle((result, failure) -> {
                     permit.release();
-recordUsage(route, permit.getWorkspaceId(), result, failure);
+                    recordUsage(route, permit.getWorkspaceId(), result, failure);
                     long durationNanos = clock.getMonotonicNanos() - startNanos;
                     route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
@@ -266,18 +270,18 @@ recordUsage(route, permit.getWorkspaceId(), result, failure);
     }
 
     /** The write path records each operation itself. */
-private void recordUsage(Route route, String workspaceId, HttpResponse result, @Nullable Throwable failure) {
-if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
-return;
-}
-if (failure == null && !route.isWrite()) {
-usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
-} else if (failure != null && ApiException.isRefusal(failure)) {
-usage.recordError(workspaceId, ErrorCode.OVERLOADED);
-}
-}
+    private void recordUsage(Route route, String workspaceId, HttpResponse result, @Nullable Throwable failure) {
+        if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
+            return;
+        }
+        if (failure == null && !route.isWrite()) {
+            usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
+        } else if (failure != null && ApiException.isRefusal(failure)) {
+            usage.recordError(workspaceId, ErrorCode.OVERLOADED);
+        }
+    }
 
-private HttpResponse refuseUnknownRoute(String method, String[] path) {
+    private HttpResponse refuseUnknownRoute(String method, String[] path) {
         String allowedMethods = String.join(", ", routes.listMethods(path));
         if (allowedMethods.isEmpty()) {
             throw createUnknownPathError(String.join("/", path));

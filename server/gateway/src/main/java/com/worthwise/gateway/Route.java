@@ -37,15 +37,15 @@ record Route(
     }
 
     /** Returns true if a request counts as usage of its workspace. */
-boolean isTenantRequest() {
-return scope != ApiKey.Scope.ADMIN;
-}
+    boolean isTenantRequest() {
+        return scope != ApiKey.Scope.ADMIN;
+    }
 
-boolean isSearch() {
-return segments.getLast().equals("search");
-}
+    boolean isSearch() {
+        return segments.getLast().equals("search");
+    }
 
-/** Returns false for the requests that an operator needs on a superseded cluster too. */
+    /** Returns false for the requests that an operator needs on a superseded cluster too. */
     boolean needsCurrentTimeline() {
         return scope != ApiKey.Scope.ADMIN || isWrite();
     }

@@ -1,13 +1,13 @@
 package com.worthwise.gateway;
 
-import com.worthwise.gateway.admission.NodeBroadcast;
-import com.worthwise.gateway.admin.TenantApi;
-import com.worthwise.gateway.admission.UsageRecorder;
-import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admin.BackupApi;
 import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
+import com.worthwise.gateway.admin.TenantApi;
+import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.UsageRecorder;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.document.ListingApi;
 import com.worthwise.gateway.document.LogReader;
@@ -45,7 +45,7 @@ final class RouteTable {
     private final Executor bodyExecutor;
 
     private final SearchApi search;
-private final WorkspaceLimiter limiter;
+    private final WorkspaceLimiter limiter;
     private final List<Route> routes = new ArrayList<>();
 
     // Separate pools, so that a flood of puts keeps out neither deletes and patches, nor searches, nor the operator.
@@ -54,9 +54,15 @@ private final WorkspaceLimiter limiter;
     private final AdmissionPool readPool;
     private final AdmissionPool adminPool;
 
-    RouteTable(NodeContext context, Embedder embedder, DirectoryCache directory, GatewayMetrics metrics, NodeBroadcast broadcast, WorkspaceLimiter limiter) {
-this.metrics = metrics;
-this.limiter = limiter;
+    RouteTable(
+            NodeContext context,
+            Embedder embedder,
+            DirectoryCache directory,
+            GatewayMetrics metrics,
+            NodeBroadcast broadcast,
+            WorkspaceLimiter limiter) {
+        this.metrics = metrics;
+        this.limiter = limiter;
         bodyExecutor = context.environment().createWorkerPool(0.75);
         Settings settings = context.environment().getSettings();
         int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
@@ -85,7 +91,7 @@ this.limiter = limiter;
                 new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
                 new ListingApi(context, logReader, bodyExecutor));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, directory));
-addTenantRoutes(new TenantApi(context, broadcast, limiter));
+        addTenantRoutes(new TenantApi(context, broadcast, limiter));
     }
 
     @Nullable
@@ -168,16 +174,19 @@ addTenantRoutes(new TenantApi(context, broadcast, limiter));
                 WriteApi.DELETED_VERSION,
                 WriteApi.DELETED_TIME);
         puts.addRouteWithPermissions(
-                "batch", "POST", "/v1/batch", new BatchApi(writer, limiter, new UsageRecorder(context.meter()), metrics, bodyExecutor)::writeBatch);
+                "batch",
+                "POST",
+                "/v1/batch",
+                new BatchApi(writer, limiter, new UsageRecorder(context.meter()), metrics, bodyExecutor)::writeBatch);
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
         Group reads = new Group(ApiKey.Scope.READ, readPool);
         reads.addRoute("list_documents", "POST", WORKSPACE + "/list", listings::listMatchingDocuments);
         reads.addRoute("search", "POST", WORKSPACE + "/search", request -> {
-limiter.admitSearch(request.getPathParameter("workspace_id"));
-return search.searchWorkspace(request);
-});
+            limiter.admitSearch(request.getPathParameter("workspace_id"));
+            return search.searchWorkspace(request);
+        });
         reads.addRoute("get_document", "GET", DOCUMENT, api::getDocument);
         reads.addRoute("list_documents", "GET", WORKSPACE + "/documents", listings::listDocuments, "limit", "cursor");
         reads.addRoute(
@@ -213,13 +222,13 @@ return search.searchWorkspace(request);
     }
 
     private void addTenantRoutes(TenantApi tenants) {
-Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
-admin.addRoute("admin", "GET", "/v1/admin/top-workspaces", tenants::listTopWorkspaces, "by", "limit");
-admin.addRoute("admin", "GET", "/v1/admin/workspaces/{workspace_id}/limits", tenants::getLimits);
-admin.addRoute("admin", "PUT", "/v1/admin/workspaces/{workspace_id}/limits", tenants::putLimits);
-}
+        Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
+        admin.addRoute("admin", "GET", "/v1/admin/top-workspaces", tenants::listTopWorkspaces, "by", "limit");
+        admin.addRoute("admin", "GET", "/v1/admin/workspaces/{workspace_id}/limits", tenants::getLimits);
+        admin.addRoute("admin", "PUT", "/v1/admin/workspaces/{workspace_id}/limits", tenants::putLimits);
+    }
 
-/** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
+    /** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
     private final class Group {
         private final ApiKey.Scope scope;
         private final AdmissionPool pool;

@@ -1,6 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.log.state.VersionMap;
@@ -10,6 +9,7 @@ import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.memory.HeapBudget;
@@ -32,7 +32,7 @@ final class LogContext {
     private static final long VERSION_MAP_LOAD_BYTES_PER_SECOND = 64 << 20;
 
     private final NodeEnvironment environment;
-private final WorkspaceMeter meter;
+    private final WorkspaceMeter meter;
     private final LogMetrics metrics;
     private final WriteContext writeContext;
     private final LeaderWarmUp leaderWarmUp;
@@ -48,7 +48,7 @@ private final WorkspaceMeter meter;
     private volatile List<String> declaredLostAddresses = List.of();
 
     LogContext(NodeEnvironment environment, WorkspaceMeter meter) {
-this.meter = meter;
+        this.meter = meter;
         this.environment = environment;
         backlogExecutor = environment.createWorkerPool(0.375);
         leaderWarmUp = new LeaderWarmUp(backlogExecutor, environment.getClock());
@@ -75,10 +75,10 @@ this.meter = meter;
     }
 
     WorkspaceMeter getMeter() {
-return meter;
-}
+        return meter;
+    }
 
-NodeEnvironment getEnvironment() {
+    NodeEnvironment getEnvironment() {
         return environment;
     }
 

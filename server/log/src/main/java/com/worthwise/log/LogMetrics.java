@@ -1,8 +1,5 @@
 package com.worthwise.log;
 
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -12,8 +9,10 @@ import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Arrays;
-import java.util.List;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** The meters of the log role. */
@@ -31,10 +30,12 @@ final class LogMetrics implements WriteContext.Metrics {
     LogMetrics(MeterRegistry registry, Supplier<Number> backlogChunkCount, Supplier<Number> versionMapBytes) {
         Arrays.stream(Outcome.values())
                 .filter(outcome -> outcome != Outcome.UNRECOGNIZED)
-                .forEach(outcome -> operationsByOutcome.put(outcome, Counter.builder("worthwise.log.operations")
-                        .description("Write operations at partition leaders")
-                        .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
-                        .register(registry)));
+                .forEach(outcome -> operationsByOutcome.put(
+                        outcome,
+                        Counter.builder("worthwise.log.operations")
+                                .description("Write operations at partition leaders")
+                                .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+                                .register(registry)));
         entryOperations = DistributionSummary.builder("worthwise.log.entry.operations")
                 .description("Write operations in one log entry")
                 .register(registry);

@@ -1,6 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.TenantMethods;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -17,6 +16,7 @@ import com.worthwise.log.state.CopyReader;
 import com.worthwise.log.state.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
@@ -199,8 +199,10 @@ public final class LogService implements RoleService {
         register(
                 LogMethods.LIST_WORKSPACES,
                 request -> getReads(request.getPartitionId()).listWorkspaces(request));
-        register(TenantMethods.LIST_LARGEST_WORKSPACES, request -> getReads(request.getPartitionId()).listLargestWorkspaces(request));
-register(
+        register(
+                TenantMethods.LIST_LARGEST_WORKSPACES,
+                request -> getReads(request.getPartitionId()).listLargestWorkspaces(request));
+        register(
                 LogMethods.GET_PARTITION,
                 request -> getReads(request.getPartitionId()).getPartition(request));
         register(

@@ -1,9 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.WorkspaceRanking;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -20,6 +16,8 @@ import com.worthwise.log.state.RestoreSteps;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.CheckVersionsRequest;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.FetchChangesRequest;
@@ -33,12 +31,14 @@ import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ListDocumentsRequest;
 import com.worthwise.protocol.message.ListDocumentsResponse;
+import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
 import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.protocol.message.WorkspaceRanking;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -164,20 +164,22 @@ final class PartitionReads {
     }
 
     CompletableFuture<WorkspaceRanking> listLargestWorkspaces(ListLargestWorkspacesRequest request) {
-int limit = Math.clamp(request.getLimit(), 1, TenantMethods.MAX_RANKING_SIZE);
-return group.awaitReadBarrier().thenCompose(_ -> {
-AppliedState applied = state.getApplied();
-applied.requireReadable();
-applied.requireKey(request.getKey());
-KeyRange range = applied.partition().getRange();
-return state.getLargestWorkspaces().rankWorkspaces(limit, context.getBacklogExecutor()).thenApply(ranking -> {
-state.getApplied().requireRange(range);
-return ranking.toBuilder().setEndKey(range.getEndKey()).build();
-});
-});
-}
+        int limit = Math.clamp(request.getLimit(), 1, TenantMethods.MAX_RANKING_SIZE);
+        return group.awaitReadBarrier().thenCompose(_ -> {
+            AppliedState applied = state.getApplied();
+            applied.requireReadable();
+            applied.requireKey(request.getKey());
+            KeyRange range = applied.partition().getRange();
+            return state.getLargestWorkspaces()
+                    .rankWorkspaces(limit, context.getBacklogExecutor())
+                    .thenApply(ranking -> {
+                        state.getApplied().requireRange(range);
+                        return ranking.toBuilder().setEndKey(range.getEndKey()).build();
+                    });
+        });
+    }
 
-/** Also answers for a partition that is not initialized, with epoch 0. */
+    /** Also answers for a partition that is not initialized, with epoch 0. */
     CompletableFuture<GetPartitionResponse> getPartition(GetPartitionRequest request) {
         return request.getLinearizable()
                 ? group.awaitReadBarrier().thenApply(_ -> createPartitionResponse())
@@ -268,7 +270,7 @@ return ranking.toBuilder().setEndKey(range.getEndKey()).build();
     private <R> CompletableFuture<R> readLinearizably(ByteString key, Function<PartitionReader, R> query) {
         return readAfterBarrier(() -> state.readSnapshot(applied -> applied.requireKey(key), reader -> {
             RestoreSteps.requireNoFence(reader.readPosition(), key);
-return context.getMeter().measureWork(() -> Keys.getWorkspaceId(key), () -> query.apply(reader));
+            return context.getMeter().measureWork(() -> Keys.getWorkspaceId(key), () -> query.apply(reader));
         }));
     }
 

@@ -1,11 +1,11 @@
 package com.worthwise.node;
 
-import com.worthwise.gateway.admission.LimitSettings;
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.control.ControlSettings;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewaySettings;
+import com.worthwise.gateway.admission.LimitSettings;
 import com.worthwise.log.LogSettings;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.runtime.RuntimeSettings;
@@ -29,13 +29,17 @@ public final class NodeSettings {
                     ControlSettings.ALL,
                     StoreSettings.ALL,
                     VectorSettings.ALL,
-                    LimitSettings.ALL, GatewaySettings.ALL)
+                    LimitSettings.ALL,
+                    GatewaySettings.ALL)
             .flatMap(List::stream)
             .sorted(Comparator.comparing(Setting::key))
             .toList();
 
     /** Those that SIGHUP applies to a running node. */
-    public static final List<Setting<?>> RELOADABLE = List.of(LimitSettings.SEARCHES_PER_SECOND, LimitSettings.WRITES_PER_SECOND, LimitSettings.MAX_CHUNKS,
+    public static final List<Setting<?>> RELOADABLE = List.of(
+            LimitSettings.SEARCHES_PER_SECOND,
+            LimitSettings.WRITES_PER_SECOND,
+            LimitSettings.MAX_CHUNKS,
             RuntimeSettings.TLS_CERTIFICATE_FILE,
             RuntimeSettings.TLS_KEY_FILE,
             RuntimeSettings.TLS_CA_FILE,

@@ -4,10 +4,11 @@ import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
 import com.worthwise.protocol.message.RateReport;
 import com.worthwise.protocol.message.ReadUsageRequest;
-import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.worthwise.protocol.message.WorkspaceRanking;
+import com.worthwise.runtime.rpc.RpcMethod;
+
 /** The remote procedures for the limits and the usage of workspaces. */
 public final class TenantMethods {
     /** The most workspaces in a {@link WorkspaceRanking}. */
@@ -39,7 +40,8 @@ public final class TenantMethods {
 
     /** Partition leader: the workspaces with the most chunks. */
     public static final RpcMethod<ListLargestWorkspacesRequest, WorkspaceRanking> LIST_LARGEST_WORKSPACES =
-            new RpcMethod<>(756, "list_largest_workspaces", ListLargestWorkspacesRequest.parser(), WorkspaceRanking.parser());
+            new RpcMethod<>(
+                    756, "list_largest_workspaces", ListLargestWorkspacesRequest.parser(), WorkspaceRanking.parser());
 
     private TenantMethods() {}
 }

@@ -107,13 +107,13 @@ public final class DirectoryCache implements ControllerLink.Participant {
     }
 
     /** Returns the addresses of the registered nodes, and that of this node in any case. */
-public synchronized Set<String> listNodeAddresses() {
-Set<String> addresses = new TreeSet<>(nodeAddresses);
-addresses.add(context.environment().getAddress());
-return addresses;
-}
+    public synchronized Set<String> listNodeAddresses() {
+        Set<String> addresses = new TreeSet<>(nodeAddresses);
+        addresses.add(context.environment().getAddress());
+        return addresses;
+    }
 
-/** Returns true if requests can be routed and authenticated. */
+    /** Returns true if requests can be routed and authenticated. */
     public synchronized boolean isLoaded() {
         return keysInstalled && coversAllKeys;
     }

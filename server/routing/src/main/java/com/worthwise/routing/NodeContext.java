@@ -1,8 +1,8 @@
 package com.worthwise.routing;
 
-import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import java.util.List;
 
@@ -14,7 +14,8 @@ public record NodeContext(
         FileTransfers fileTransfers,
         PeerDiscovery peerDiscovery,
         NodeTimeline timeline,
-        NodeHealth health, WorkspaceMeter meter) {
+        NodeHealth health,
+        WorkspaceMeter meter) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
@@ -30,8 +31,8 @@ public record NodeContext(
         link.addParticipant(health);
         link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
         WorkspaceMeter meter = new WorkspaceMeter(environment.getClock());
-meter.registerHandler(environment);
-return new NodeContext(
+        meter.registerHandler(environment);
+        return new NodeContext(
                 environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health, meter);
     }
 }

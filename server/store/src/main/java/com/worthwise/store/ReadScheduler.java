@@ -336,19 +336,19 @@ final class ReadScheduler implements ReadAdmission {
         private R finishRead(Supplier<R> remainder) {
             Clock clock = context.environment().getClock();
             long startNanos = clock.getMonotonicNanos();
-long startCpuNanos = clock.getThreadCpuNanos();
-R response = remainder.get();
-recordTimes(clock.getThreadCpuNanos() - startCpuNanos, clock.getMonotonicNanos() - startNanos);
-return response;
-}
+            long startCpuNanos = clock.getThreadCpuNanos();
+            R response = remainder.get();
+            recordTimes(clock.getThreadCpuNanos() - startCpuNanos, clock.getMonotonicNanos() - startNanos);
+            return response;
+        }
 
-private void recordTimes(long cpuNanos, long busyNanos) {
-ByteString key = operation.getFirstKey();
-replica.recordReadTime(key, cpuNanos);
-if (!key.isEmpty()) {
-context.meter().recordWork(Keys.getWorkspaceId(key), cpuNanos, busyNanos);
-}
-}
+        private void recordTimes(long cpuNanos, long busyNanos) {
+            ByteString key = operation.getFirstKey();
+            replica.recordReadTime(key, cpuNanos);
+            if (!key.isEmpty()) {
+                context.meter().recordWork(Keys.getWorkspaceId(key), cpuNanos, busyNanos);
+            }
+        }
 
         private <T> T measureRead(ReadCost cost, long queuedNanos, BiFunction<S, Freshness, T> read) {
             requireNotFenced();
@@ -361,7 +361,9 @@ context.meter().recordWork(Keys.getWorkspaceId(key), cpuNanos, busyNanos);
             context.metrics().readWaits.record(startNanos - queuedNanos, TimeUnit.NANOSECONDS);
             context.metrics().reads.record(endNanos - startNanos, TimeUnit.NANOSECONDS);
             if (sampleWeight > 0) {
-                recordTimes(sampleWeight * (clock.getThreadCpuNanos() - startCpuNanos), sampleWeight * (endNanos - startNanos));
+                recordTimes(
+                        sampleWeight * (clock.getThreadCpuNanos() - startCpuNanos),
+                        sampleWeight * (endNanos - startNanos));
             }
             // A scan takes long by itself, so only its wait for a thread is a delay.
             long delayMillis = ((cost == ReadCost.LOOKUP ? endNanos : startNanos) - queuedNanos) / 1_000_000;

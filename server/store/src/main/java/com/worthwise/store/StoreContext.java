@@ -1,16 +1,17 @@
 package com.worthwise.store;
 
-import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRouter;
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 
 /** What all replicas of one store on a node share. */
 record StoreContext(
         NodeEnvironment environment,
-        PartitionRouter router, WorkspaceMeter meter,
+        PartitionRouter router,
+        WorkspaceMeter meter,
         StoreFactory factory,
         StoreMetrics metrics,
         Throttle copyThrottle,
@@ -20,7 +21,8 @@ record StoreContext(
         NodeEnvironment environment = node.environment();
         return new StoreContext(
                 environment,
-                node.router(), node.meter(),
+                node.router(),
+                node.meter(),
                 factory,
                 new StoreMetrics(environment.getMeterRegistry(), factory.getRole()),
                 ClusterSettings.createCopyThrottle(environment),

@@ -1,12 +1,12 @@
 package com.worthwise.cli;
 
-import com.worthwise.cli.admin.LimitsCommand;
-import com.worthwise.cli.admin.TopCommand;
 import com.worthwise.cli.admin.BackupCommand;
 import com.worthwise.cli.admin.KeyCommand;
+import com.worthwise.cli.admin.LimitsCommand;
 import com.worthwise.cli.admin.OperationCommand;
 import com.worthwise.cli.admin.RestoreCommand;
 import com.worthwise.cli.admin.StatusCommand;
+import com.worthwise.cli.admin.TopCommand;
 import com.worthwise.cli.admin.UpgradeCommand;
 import com.worthwise.cli.cluster.CertificatesCommand;
 import com.worthwise.cli.cluster.ClusterCommand;
@@ -71,7 +71,9 @@ public final class WorthwiseMain {
             OperationCommand.Drain.class,
             OperationCommand.Compact.class,
             UpgradeCommand.class,
-            TopCommand.class, LimitsCommand.class, KeyCommand.class,
+            TopCommand.class,
+            LimitsCommand.class,
+            KeyCommand.class,
             CertificatesCommand.class,
             RecoverCommand.class,
             QuarantineCommand.class);

@@ -2,6 +2,7 @@ package com.worthwise.client.model;
 
 import java.math.BigDecimal;
 import java.util.List;
+
 /**
  * The workspaces with the highest values of one measure, in descending order.
  *

@@ -65,7 +65,9 @@ public final class Chains {
     /** Returns the references in {@code manifest} itself. */
     public static List<ObjectReference> listRoots(BackupManifest manifest) {
         return Stream.concat(
-                        manifest.hasWorkspaceLimits() ? Stream.of(manifest.getApiKeys(), manifest.getWorkspaceLimits()) : Stream.of(manifest.getApiKeys()),
+                        manifest.hasWorkspaceLimits()
+                                ? Stream.of(manifest.getApiKeys(), manifest.getWorkspaceLimits())
+                                : Stream.of(manifest.getApiKeys()),
                         Stream.concat(manifest.getPartitionsList().stream(), manifest.getVectorsList().stream())
                                 .flatMap(chain -> chain.getObjectsList().stream()))
                 .distinct()

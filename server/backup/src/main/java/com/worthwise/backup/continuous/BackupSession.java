@@ -1,17 +1,14 @@
 package com.worthwise.backup.continuous;
 
-import java.util.HashMap;
-import com.google.protobuf.MessageLite;
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.message.ApiKeyList;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.ModelRecord;
@@ -22,11 +19,13 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.Timeline;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The exports and manifests of one coordinator on one timeline. It ends when another writer has written a manifest, because
@@ -61,7 +59,7 @@ final class BackupSession {
     private BackupManifest newest;
     private final Map<Class<?>, WrittenList> writtenListsByType = new HashMap<>();
 
-private record WrittenList(MessageLite list, ObjectReference object) {}
+    private record WrittenList(MessageLite list, ObjectReference object) {}
 
     /** {@code bucket} has a scope of its own, which {@link #close} cancels. */
     BackupSession(BackupContext context, Bucket bucket, Timeline timeline, BackupManifest newest) {
@@ -124,7 +122,8 @@ private record WrittenList(MessageLite list, ObjectReference object) {}
         return CompletableFuture.anyOf(exports, tasks.waitFor(MAX_EXPORT_WAIT))
                 .thenCompose(_ -> !Chains.coversAllKeys(partitions.listChains())
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : writeControllerLists().thenCompose(lists -> context.callController(
+                        : writeControllerLists()
+                                .thenCompose(lists -> context.callController(
                                                 tasks, ControlMethods.RESOLVE_MODEL, context.getModel())
                                         .thenCompose(model -> {
                                             Offer offer = new Offer(
@@ -203,32 +202,32 @@ private record WrittenList(MessageLite list, ObjectReference object) {}
                         !currentIds.contains(entry.getKey()) && entry.getValue().tryClose());
     }
 
-/** Returns a manifest that has only the API keys and the limits of workspaces. */
-private CompletableFuture<BackupManifest.Builder> writeControllerLists() {
-BackupManifest.Builder manifest = BackupManifest.newBuilder();
-return context.callController(tasks, ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
-.thenCompose(this::writeIfChanged)
-.thenApply(manifest::setApiKeys)
-.thenCompose(_ -> context.callController(tasks, TenantMethods.LIST_LIMITS, Empty.getDefaultInstance()))
-.thenCompose(limits -> {
-if (limits.getLimitsCount() > 0) {
-return writeIfChanged(limits).thenApply(manifest::setWorkspaceLimits);
-}
-// Retention deletes an object that a manifest has omitted.
-writtenListsByType.remove(WorkspaceLimitsList.class);
-return CompletableFuture.completedFuture(manifest);
-});
-}
+    /** Returns a manifest that has only the API keys and the limits of workspaces. */
+    private CompletableFuture<BackupManifest.Builder> writeControllerLists() {
+        BackupManifest.Builder manifest = BackupManifest.newBuilder();
+        return context.callController(tasks, ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance())
+                .thenCompose(this::writeIfChanged)
+                .thenApply(manifest::setApiKeys)
+                .thenCompose(_ -> context.callController(tasks, TenantMethods.LIST_LIMITS, Empty.getDefaultInstance()))
+                .thenCompose(limits -> {
+                    if (limits.getLimitsCount() > 0) {
+                        return writeIfChanged(limits).thenApply(manifest::setWorkspaceLimits);
+                    }
+                    // Retention deletes an object that a manifest has omitted.
+                    writtenListsByType.remove(WorkspaceLimitsList.class);
+                    return CompletableFuture.completedFuture(manifest);
+                });
+    }
 
-private CompletableFuture<ObjectReference> writeIfChanged(MessageLite list) {
-WrittenList written = writtenListsByType.get(list.getClass());
-return written != null && written.list().equals(list)
-? CompletableFuture.completedFuture(written.object())
-: bucket.writeObject(newest.getSequence(), list.toByteString()).thenApply(object -> {
-writtenListsByType.put(list.getClass(), new WrittenList(list, object));
-return object;
-});
-}
+    private CompletableFuture<ObjectReference> writeIfChanged(MessageLite list) {
+        WrittenList written = writtenListsByType.get(list.getClass());
+        return written != null && written.list().equals(list)
+                ? CompletableFuture.completedFuture(written.object())
+                : bucket.writeObject(newest.getSequence(), list.toByteString()).thenApply(object -> {
+                    writtenListsByType.put(list.getClass(), new WrittenList(list, object));
+                    return object;
+                });
+    }
 
     private BackupManifest createManifest(BackupManifest.Builder lists, ModelRecord model, HandOver handOver) {
         BackupManifest.Builder manifest = lists.setSequence(newest.getSequence() + 1)
@@ -238,7 +237,6 @@ return object;
                         Math.max(newest.getTimeMillis() + 1, context.getClock().getWallClockMillis()))
                 .addAllPartitions(partitions.listChains())
                 .addAllVectors(vectors.listChains())
-                
                 .setModel(model)
                 .setMinPendingSequence(streamsById.values().stream()
                         .mapToLong(ExportStream::getMinPendingSequence)

@@ -1,7 +1,5 @@
 package com.worthwise.backup.operation;
 
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
@@ -11,6 +9,7 @@ import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupJob;
@@ -20,6 +19,7 @@ import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,7 +188,7 @@ final class ClusterRestore {
                                             : loader.loadVectors(phase));
                         })
                         .thenCompose(_ -> restoreApiKeys())
-.thenCompose(_ -> restoreLimits())
+                        .thenCompose(_ -> restoreLimits())
                         .exceptionally(failure -> {
                             throw Tasks.createRejection(
                                     Tasks.describeFailure(failure)
@@ -220,13 +220,17 @@ final class ClusterRestore {
     }
 
     private CompletableFuture<Boolean> restoreLimits() {
-return !point.hasWorkspaceLimits()
-? CompletableFuture.completedFuture(true)
-: bucket.readObject(point.getWorkspaceLimits(), WorkspaceLimitsList.parser())
-.thenCompose(list -> cluster.tasks().runForEach(list.getLimitsList(), 16, limits -> cluster.callController(TenantMethods.PUT_LIMITS, limits)));
-}
+        return !point.hasWorkspaceLimits()
+                ? CompletableFuture.completedFuture(true)
+                : bucket.readObject(point.getWorkspaceLimits(), WorkspaceLimitsList.parser())
+                        .thenCompose(list -> cluster.tasks()
+                                .runForEach(
+                                        list.getLimitsList(),
+                                        16,
+                                        limits -> cluster.callController(TenantMethods.PUT_LIMITS, limits)));
+    }
 
-/** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
+    /** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
     private CompletableFuture<Boolean> restoreApiKeys() {
         Map<String, ApiKey> keysById = new TreeMap<>();
         return bucket.readObject(point.getApiKeys(), ApiKeyList.parser())

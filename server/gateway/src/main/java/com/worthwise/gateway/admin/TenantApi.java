@@ -1,39 +1,39 @@
 package com.worthwise.gateway.admin;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
+import com.worthwise.gateway.admission.LimitSettings;
+import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
-import java.math.BigDecimal;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
+import com.worthwise.protocol.message.ReadUsageRequest;
+import com.worthwise.protocol.message.UsageMeasure;
+import com.worthwise.protocol.message.WorkspaceLimits;
+import com.worthwise.protocol.message.WorkspaceRanking;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.tenant.WorkspaceRankings;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.worthwise.gateway.http.JsonInput;
-import com.worthwise.gateway.http.JsonOutput;
-import com.fasterxml.jackson.core.JsonToken;
-import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.Keys;
-import com.worthwise.gateway.admission.LimitSettings;
-import java.util.List;
-import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
-import java.util.function.LongConsumer;
-import java.util.NavigableSet;
-import com.worthwise.gateway.admission.NodeBroadcast;
-import com.worthwise.routing.NodeContext;
-import java.util.Objects;
-import com.worthwise.gateway.partition.PartitionReader;
-import com.worthwise.protocol.message.ReadUsageRequest;
-import com.worthwise.protocol.TenantMethods;
-import java.util.TreeSet;
-import com.worthwise.protocol.message.UsageMeasure;
-import com.worthwise.gateway.admission.WorkspaceLimiter;
-import com.worthwise.protocol.message.WorkspaceLimits;
-import com.worthwise.protocol.message.WorkspaceRanking;
-import com.worthwise.routing.tenant.WorkspaceRankings;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** The limits of a workspace, and the workspaces that use the most. */
 public final class TenantApi {
@@ -96,17 +96,22 @@ public final class TenantApi {
             case "writes" -> rankByUsage(UsageMeasure.WRITES, 1, limit);
             case "refusals" -> rankByUsage(UsageMeasure.REFUSALS, 1, limit);
             case "cpu" -> rankByUsage(UsageMeasure.CPU_NANOS, NANOS_PER_SECOND, limit);
-            default -> throw ApiException.ofInvalidRequest(
-                    "by must be chunks, searches, writes, cpu or refusals, but is " + ApiException.quoteInput(measureName));
+            default ->
+                throw ApiException.ofInvalidRequest("by must be chunks, searches, writes, cpu or refusals, but is "
+                        + ApiException.quoteInput(measureName));
         };
     }
 
     private CompletableFuture<HttpResponse> rankByUsage(UsageMeasure measure, double divisor, int limit) {
         return broadcast
-                .callNodes(TenantMethods.READ_USAGE, ReadUsageRequest.newBuilder().setMeasure(measure).build())
+                .callNodes(
+                        TenantMethods.READ_USAGE,
+                        ReadUsageRequest.newBuilder().setMeasure(measure).build())
                 .thenApplyAsync(
                         result -> createRankingResponse(
-                                WorkspaceRankings.mergeRankings(result.responses(), Double::sum, limit), divisor, result.partial()),
+                                WorkspaceRankings.mergeRankings(result.responses(), Double::sum, limit),
+                                divisor,
+                                result.partial()),
                         context.environment().getWorkerExecutor());
     }
 
@@ -114,28 +119,40 @@ public final class TenantApi {
     private CompletableFuture<HttpResponse> rankByChunks(int limit) {
         NavigableSet<ByteString> startKeys = new TreeSet<>(Keys::compareKeys);
         startKeys.add(ByteString.EMPTY);
-        context.router().listRoutes().forEach(route -> startKeys.add(route.getRange().getStartKey()));
+        context.router()
+                .listRoutes()
+                .forEach(route -> startKeys.add(route.getRange().getStartKey()));
         return Futures.collectResults(startKeys.stream()
                         .map(startKey -> readLargest(
-                                KeyRanges.createRange(startKey, Objects.requireNonNullElse(startKeys.higher(startKey), ByteString.EMPTY)), limit))
+                                KeyRanges.createRange(
+                                        startKey,
+                                        Objects.requireNonNullElse(startKeys.higher(startKey), ByteString.EMPTY)),
+                                limit))
                         .toList())
                 .thenApplyAsync(
-                        rankings -> createRankingResponse(WorkspaceRankings.mergeRankings(rankings, Double::max, limit), 1, false),
+                        rankings -> createRankingResponse(
+                                WorkspaceRankings.mergeRankings(rankings, Double::max, limit), 1, false),
                         context.environment().getWorkerExecutor());
     }
 
     /** Continues behind a partition that ends inside {@code range}, because it has been split. */
     private CompletableFuture<WorkspaceRanking> readLargest(KeyRange range, int limit) {
-        ListLargestWorkspacesRequest request = ListLargestWorkspacesRequest.newBuilder().setKey(range.getStartKey()).setLimit(limit).build();
+        ListLargestWorkspacesRequest request = ListLargestWorkspacesRequest.newBuilder()
+                .setKey(range.getStartKey())
+                .setLimit(limit)
+                .build();
         return reader.readFromLeader(
                         range.getStartKey(),
                         TenantMethods.LIST_LARGEST_WORKSPACES,
                         SCAN_TIMEOUT_MILLIS,
-                        route -> request.toBuilder().setPartitionId(route.getPartitionId()).build())
+                        route -> request.toBuilder()
+                                .setPartitionId(route.getPartitionId())
+                                .build())
                 .thenCompose(first -> first.getEndKey().isEmpty() || !KeyRanges.containsKey(range, first.getEndKey())
                         ? CompletableFuture.completedFuture(first)
                         : readLargest(KeyRanges.createRange(first.getEndKey(), range.getEndKey()), limit)
-                                .thenApply(rest -> WorkspaceRankings.mergeRankings(List.of(first, rest), Double::max, limit)));
+                                .thenApply(rest ->
+                                        WorkspaceRankings.mergeRankings(List.of(first, rest), Double::max, limit)));
     }
 
     private static HttpResponse createRankingResponse(WorkspaceRanking ranking, double divisor, boolean partial) {

@@ -1,20 +1,21 @@
 package com.worthwise.gateway.admission;
 
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.routing.ControllerLink;
-import com.worthwise.runtime.disk.DiskException;
-import java.time.Duration;
 import com.google.protobuf.Empty;
-import com.worthwise.protocol.message.HeartbeatResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.routing.tenant.LimitTable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import com.worthwise.routing.NodeContext;
-import org.jspecify.annotations.Nullable;
 import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.tenant.LimitTable;
+import com.worthwise.runtime.disk.DiskException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A gateway's copy of the controller's limits. It is also on the disk, for a start while the controller is down. Thread-safe.
  *
@@ -41,7 +42,9 @@ final class LimitCache implements ControllerLink.Participant {
             byte[] record = context.environment().getDisk().readRecord(PATH).orElse(new byte[0]);
             table = createTable(WorkspaceLimitsList.parseFrom(record));
         } catch (DiskException | InvalidProtocolBufferException e) {
-            LOGGER.warn("waiting for the controller, because the saved workspace limits are unreadable: {}", e.getMessage());
+            LOGGER.warn(
+                    "waiting for the controller, because the saved workspace limits are unreadable: {}",
+                    e.getMessage());
         }
         synchronized (this) {
             savedDigest = table.getDigest();
@@ -65,7 +68,8 @@ final class LimitCache implements ControllerLink.Participant {
             context.controllerLink()
                     .getController()
                     .callLeader(TenantMethods.LIST_LIMITS, Empty.getDefaultInstance(), FETCH_TIMEOUT, FETCH_TIMEOUT)
-                    .thenApplyAsync(LimitCache::createTable, context.environment().getWorkerExecutor())
+                    .thenApplyAsync(
+                            LimitCache::createTable, context.environment().getWorkerExecutor())
                     .whenComplete((fetched, _) -> finishFetch(fetched, startChangeCount));
         } else if (savedDigest != table.getDigest()) {
             updating = true;

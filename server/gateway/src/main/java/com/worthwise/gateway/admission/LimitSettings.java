@@ -1,11 +1,12 @@
 package com.worthwise.gateway.admission;
 
 import com.worthwise.gateway.http.JsonInput;
+import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.routing.tenant.LimitTable;
-import java.util.List;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.protocol.message.WorkspaceLimits;
+import java.util.List;
+
 /** The limits of one workspace, for the whole cluster. The settings declare those of a workspace that has none of its own. */
 public record LimitSettings(long searchesPerSecond, long writesPerSecond, long maxChunks) {
     public static final long UNLIMITED = Long.MAX_VALUE;
@@ -21,7 +22,8 @@ public record LimitSettings(long searchesPerSecond, long writesPerSecond, long m
     public static final List<Setting<?>> ALL = List.of(SEARCHES_PER_SECOND, WRITES_PER_SECOND, MAX_CHUNKS);
 
     static LimitSettings readDefaults(Settings settings) {
-        return new LimitSettings(settings.get(SEARCHES_PER_SECOND), settings.get(WRITES_PER_SECOND), settings.get(MAX_CHUNKS));
+        return new LimitSettings(
+                settings.get(SEARCHES_PER_SECOND), settings.get(WRITES_PER_SECOND), settings.get(MAX_CHUNKS));
     }
 
     /** Returns these limits, with those that {@code limits} has replaced. */
@@ -41,6 +43,8 @@ public record LimitSettings(long searchesPerSecond, long writesPerSecond, long m
                 "unlimited",
                 "unlimited, or an integer of at least 0",
                 description,
-                text -> text.equals("unlimited") ? Long.valueOf(UNLIMITED) : integer.parser().apply(text));
+                text -> text.equals("unlimited")
+                        ? Long.valueOf(UNLIMITED)
+                        : integer.parser().apply(text));
     }
 }

@@ -1,14 +1,15 @@
 package com.worthwise.gateway.admission;
 
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.routing.DirectoryCache;
-import java.time.Duration;
-import com.worthwise.runtime.Futures;
-import java.util.List;
 import com.google.protobuf.MessageLite;
+import com.worthwise.routing.DirectoryCache;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
-import java.util.Optional;
 import com.worthwise.runtime.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** Sends a message to every registered node, this one included. Thread-safe. */
 public final class NodeBroadcast {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -25,13 +26,17 @@ public final class NodeBroadcast {
     }
 
     /** Returns the responses that arrive within 2 s. The future never fails. */
-    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(RpcMethod<Q, R> method, Q request) {
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(
+            RpcMethod<Q, R> method, Q request) {
         return callNodes(method, request, TIMEOUT);
     }
 
-    <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<Result<R>> callNodes(
+            RpcMethod<Q, R> method, Q request, Duration timeout) {
         return Futures.collectResults(directory.listNodeAddresses().stream()
-                        .map(address -> environment.getTransport().call(address, method, request, timeout)
+                        .map(address -> environment
+                                .getTransport()
+                                .call(address, method, request, timeout)
                                 .thenApply(Optional::of)
                                 .exceptionally(_ -> Optional.empty()))
                         .toList())

@@ -1,14 +1,15 @@
 package com.worthwise.gateway.admission;
 
-import java.util.ArrayList;
+import com.worthwise.protocol.message.WorkspaceValue;
+import com.worthwise.routing.tenant.WorkspaceRankings;
 import com.worthwise.runtime.Clock;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
-import com.worthwise.routing.tenant.WorkspaceRankings;
-import com.worthwise.protocol.message.WorkspaceValue;
+
 /**
  * One gateway's token buckets for one rate limit. Thread-safe.
  *
@@ -93,14 +94,16 @@ final class RateBuckets {
         if (bucket == null) {
             while (bucketsById.size() >= MAX_BUCKET_COUNT
                     || (!bucketsById.isEmpty()
-                            && nowNanos - bucketsById.firstEntry().getValue().updateNanos > (MAX_DEBT_SECONDS + 1) * NANOS_PER_SECOND)) {
+                            && nowNanos - bucketsById.firstEntry().getValue().updateNanos
+                                    > (MAX_DEBT_SECONDS + 1) * NANOS_PER_SECOND)) {
                 bucketsById.pollFirstEntry();
             }
             bucket = new Bucket();
             bucketsById.put(workspaceId, bucket);
         } else {
             double refillCount = (double) rate * (double) (nowNanos - bucket.updateNanos) / NANOS_PER_SECOND;
-            bucket.usedCount = Math.max(0, Math.min(bucket.usedCount, (double) rate * (MAX_DEBT_SECONDS + 1)) - refillCount);
+            bucket.usedCount =
+                    Math.max(0, Math.min(bucket.usedCount, (double) rate * (MAX_DEBT_SECONDS + 1)) - refillCount);
             // A count whose tokens have been refilled is obsolete.
             bucket.unreportedCount = nowNanos - bucket.updateNanos > NANOS_PER_SECOND ? 0 : bucket.unreportedCount;
         }

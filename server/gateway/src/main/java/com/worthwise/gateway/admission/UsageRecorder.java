@@ -1,11 +1,12 @@
 package com.worthwise.gateway.admission;
 
-import java.util.function.Supplier;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.UsageMeasure;
-import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.routing.tenant.WorkspaceMeter;
+import java.util.function.Supplier;
+
 /**
  * Charges the outcomes of requests to their workspaces. Thread-safe.
  *
@@ -25,11 +26,11 @@ public final class UsageRecorder {
     }
 
     /** Times {@code handler}. {@code workspaceId} is read afterwards, because a batch has none before it is parsed. */
-public <R> R measureHandler(Supplier<String> workspaceId, Supplier<R> handler) {
-return meter.measureWork(workspaceId, handler);
-}
+    public <R> R measureHandler(Supplier<String> workspaceId, Supplier<R> handler) {
+        return meter.measureWork(workspaceId, handler);
+    }
 
-/** Records a successful response of {@code responseBytes} to a read. */
+    /** Records a successful response of {@code responseBytes} to a read. */
     public void recordRead(String workspaceId, boolean search, long responseBytes) {
         if (search) {
             meter.countEvent(workspaceId, UsageMeasure.SEARCHES);

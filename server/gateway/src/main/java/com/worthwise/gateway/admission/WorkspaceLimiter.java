@@ -1,17 +1,18 @@
 package com.worthwise.gateway.admission;
 
-import com.worthwise.gateway.http.ApiException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import com.google.protobuf.Empty;
+import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.RateReport;
+import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
-import com.worthwise.protocol.message.RateReport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.WriteOperation;
+
 /** Enforces the limits of workspaces at one gateway. A request of a workspace without limits costs one lookup. Thread-safe. */
 public final class WorkspaceLimiter {
     private static final Duration REPORT_DELAY = Duration.ofMillis(50);
@@ -29,8 +30,10 @@ public final class WorkspaceLimiter {
         this.broadcast = broadcast;
         defaults = environment.registerLoader(LimitSettings::readDefaults);
         cache = new LimitCache(context);
-        searches = new RateBuckets(environment.getClock(), workspaceId -> getLimits(workspaceId).searchesPerSecond());
-        writes = new RateBuckets(environment.getClock(), workspaceId -> getLimits(workspaceId).writesPerSecond());
+        searches = new RateBuckets(
+                environment.getClock(), workspaceId -> getLimits(workspaceId).searchesPerSecond());
+        writes = new RateBuckets(
+                environment.getClock(), workspaceId -> getLimits(workspaceId).writesPerSecond());
     }
 
     public void start() {
@@ -48,17 +51,23 @@ public final class WorkspaceLimiter {
 
     /** Counts one search, or throws its refusal. */
     public void admitSearch(String workspaceId) {
-        requireToken(searches, workspaceId, "searches_per_second", getLimits(workspaceId).searchesPerSecond());
+        requireToken(
+                searches,
+                workspaceId,
+                "searches_per_second",
+                getLimits(workspaceId).searchesPerSecond());
     }
 
     /** Counts one write for which {@link #isLimited} holds, or throws its refusal. */
     public void admitWrite(String workspaceId) {
-        requireToken(writes, workspaceId, "writes_per_second", getLimits(workspaceId).writesPerSecond());
+        requireToken(
+                writes, workspaceId, "writes_per_second", getLimits(workspaceId).writesPerSecond());
     }
 
     /** Returns false for the operations that can revoke access, which no limit refuses. */
     public static boolean isLimited(WriteOperation operation) {
-        return operation.hasPut() || (operation.hasPatch() && !operation.getPatch().hasReaders());
+        return operation.hasPut()
+                || (operation.hasPatch() && !operation.getPatch().hasReaders());
     }
 
     /** Returns {@code operation} with the workspace's {@code max_chunks}, which the log enforces. */

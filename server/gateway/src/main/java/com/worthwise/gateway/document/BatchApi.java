@@ -1,12 +1,11 @@
 package com.worthwise.gateway.document;
 
-import java.util.HashMap;
-import com.worthwise.gateway.admission.UsageRecorder;
-import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
+import com.worthwise.gateway.admission.UsageRecorder;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -51,8 +51,8 @@ public final class BatchApi {
 
     private final LogWriter writer;
     private final GatewayMetrics metrics;
-private final WorkspaceLimiter limiter;
-private final UsageRecorder usage;
+    private final WorkspaceLimiter limiter;
+    private final UsageRecorder usage;
     private final Executor workerExecutor;
 
     /** An operation that is still a range of the body. */
@@ -61,9 +61,14 @@ private final UsageRecorder usage;
     /** The operations of one slice on one document, and their indexes in the request. */
     private record Group(List<WriteOperation> operations, List<Integer> indexes) {}
 
-    public BatchApi(LogWriter writer, WorkspaceLimiter limiter, UsageRecorder usage, GatewayMetrics metrics, Executor workerExecutor) {
-this.limiter = limiter;
-this.usage = usage;
+    public BatchApi(
+            LogWriter writer,
+            WorkspaceLimiter limiter,
+            UsageRecorder usage,
+            GatewayMetrics metrics,
+            Executor workerExecutor) {
+        this.limiter = limiter;
+        this.usage = usage;
         this.writer = writer;
         this.metrics = metrics;
         this.workerExecutor = workerExecutor;
@@ -131,9 +136,9 @@ this.usage = usage;
         private final Set<ByteString> unsettledKeys = new HashSet<>();
 
         /** After one refusal, a later put of the workspace must not overtake the resend of the refused one. */
-private final Map<String, ApiException> rateRefusalsByWorkspaceId = new HashMap<>();
+        private final Map<String, ApiException> rateRefusalsByWorkspaceId = new HashMap<>();
 
-private boolean hasOperationsField;
+        private boolean hasOperationsField;
         private long sliceHeapBytes;
 
         Batch(byte[] body, Permissions permissions) {
@@ -234,45 +239,47 @@ private boolean hasOperationsField;
                         ErrorCode.UNAVAILABLE, "an earlier operation on the document has an unknown outcome");
             }
             if (WorkspaceLimiter.isLimited(operation)) {
-operation = applyLimits(operation);
-}
-Group group = groupsByKey.computeIfAbsent(
+                operation = applyLimits(operation);
+            }
+            Group group = groupsByKey.computeIfAbsent(
                     operation.getKey(), _ -> new Group(new ArrayList<>(1), new ArrayList<>(1)));
             group.operations().add(operation);
             group.indexes().add(index);
         }
 
         private WriteOperation applyLimits(WriteOperation operation) {
-String workspaceId = Keys.getWorkspaceId(operation.getKey());
-ApiException refusal = rateRefusalsByWorkspaceId.get(workspaceId);
-if (refusal == null) {
-try {
-limiter.admitWrite(workspaceId);
-return limiter.addQuota(workspaceId, operation);
-} catch (ApiException e) {
-refusal = e;
-rateRefusalsByWorkspaceId.put(workspaceId, e);
-}
-}
-usage.recordError(workspaceId, refusal.getCode());
-throw refusal;
-}
+            String workspaceId = Keys.getWorkspaceId(operation.getKey());
+            ApiException refusal = rateRefusalsByWorkspaceId.get(workspaceId);
+            if (refusal == null) {
+                try {
+                    limiter.admitWrite(workspaceId);
+                    return limiter.addQuota(workspaceId, operation);
+                } catch (ApiException e) {
+                    refusal = e;
+                    rateRefusalsByWorkspaceId.put(workspaceId, e);
+                }
+            }
+            usage.recordError(workspaceId, refusal.getCode());
+            throw refusal;
+        }
 
-private void recordOutcomes(List<Group> groups, List<List<WriteOutcome>> results) {
+        private void recordOutcomes(List<Group> groups, List<List<WriteOutcome>> results) {
             for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
                 Group group = groups.get(groupIndex);
                 Iterator<Integer> indexes = group.indexes().iterator();
-Iterator<WriteOperation> operations = group.operations().iterator();
+                Iterator<WriteOperation> operations = group.operations().iterator();
                 for (WriteOutcome outcome : results.get(groupIndex)) {
                     outcomes.set(indexes.next(), outcome);
                     WriteOperation operation = operations.next();
-if (!(outcome instanceof WriteOutcome.Failed failed)) {
-usage.recordWrite(operation);
-} else if (failed.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
-unsettledKeys.add(operation.getKey());
-} else {
-usage.recordError(Keys.getWorkspaceId(operation.getKey()), failed.error().getCode());
-}
+                    if (!(outcome instanceof WriteOutcome.Failed failed)) {
+                        usage.recordWrite(operation);
+                    } else if (failed.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                        unsettledKeys.add(operation.getKey());
+                    } else {
+                        usage.recordError(
+                                Keys.getWorkspaceId(operation.getKey()),
+                                failed.error().getCode());
+                    }
                 }
             }
         }

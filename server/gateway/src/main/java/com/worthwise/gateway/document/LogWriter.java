@@ -1,7 +1,7 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.gateway.admission.UsageRecorder;
 import com.google.protobuf.ByteString;
+import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.routing.NodeContext;
@@ -27,7 +27,7 @@ public final class LogWriter {
 
     private final NodeContext context;
     private final GatewayMetrics metrics;
-private final UsageRecorder usage;
+    private final UsageRecorder usage;
     private final WriteFlusher flusher;
     private final AckLatency ackLatency = new AckLatency();
     private final Duration timeout;
@@ -36,7 +36,7 @@ private final UsageRecorder usage;
     public LogWriter(NodeContext context, GatewayMetrics metrics, Duration linger, Duration timeout) {
         this.context = context;
         this.metrics = metrics;
-usage = new UsageRecorder(context.meter());
+        usage = new UsageRecorder(context.meter());
         flusher = new WriteFlusher(context.environment(), linger);
         this.timeout = timeout;
     }
@@ -73,7 +73,7 @@ usage = new UsageRecorder(context.meter());
         return write.getOutcomes().thenApply(outcomes -> switch (outcomes.getFirst()) {
             case WriteOutcome.Acknowledged acknowledged -> {
                 metrics.countEvent(GatewayMetrics.Event.ACKNOWLEDGED_WRITE);
-usage.recordWrite(operation);
+                usage.recordWrite(write.getOperations().getFirst());
                 yield acknowledged.version();
             }
             case WriteOutcome.Failed failed -> throw failed.error();

@@ -1,7 +1,7 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.google.protobuf.ByteString;
+import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.JsonInput;
@@ -28,10 +28,10 @@ public final class WriteApi {
 
     private final LogWriter writer;
     private final Clock clock;
-private final WorkspaceLimiter limiter;
+    private final WorkspaceLimiter limiter;
 
     public WriteApi(LogWriter writer, WorkspaceLimiter limiter, Clock clock) {
-this.limiter = limiter;
+        this.limiter = limiter;
         this.writer = writer;
         this.clock = clock;
     }
@@ -40,9 +40,9 @@ this.limiter = limiter;
         ByteString key = request.createDocumentKey();
         writer.requirePutCapacity(key, request.getAdmission().isLightWorkspace());
         String workspaceId = request.getPathParameter("workspace_id");
-limiter.admitWrite(workspaceId);
-OperationFields fields = parseFields(request);
-WriteOperation operation = limiter.addQuota(workspaceId, fields.buildPutWithoutText(key));
+        limiter.admitWrite(workspaceId);
+        OperationFields fields = parseFields(request);
+        WriteOperation operation = limiter.addQuota(workspaceId, fields.buildPutWithoutText(key));
         int chunkCount = ChunkList.countChunks(operation.getPut().getHeader().getChunkList());
         CompletableFuture<Long> written =
                 fields.mayBecomeDelta(operation) && writer.encodesEdit(operation, fields.getText().length)
@@ -54,10 +54,10 @@ WriteOperation operation = limiter.addQuota(workspaceId, fields.buildPutWithoutT
 
     public CompletableFuture<HttpResponse> patchDocument(ApiRequest request) {
         WriteOperation operation = parseFields(request).buildPatch(request.createDocumentKey());
-if (WorkspaceLimiter.isLimited(operation)) {
-limiter.admitWrite(request.getPathParameter("workspace_id"));
-}
-return writeOperation(operation);
+        if (WorkspaceLimiter.isLimited(operation)) {
+            limiter.admitWrite(request.getPathParameter("workspace_id"));
+        }
+        return writeOperation(operation);
     }
 
     public CompletableFuture<HttpResponse> deleteDocument(ApiRequest request) {

@@ -47,8 +47,11 @@ sealed interface WriteOutcome {
                 createFailure(
                         ErrorCode.BACKLOG_FULL,
                         "the backlog of changes that wait to become searchable is at its bound");
-            case QUOTA_EXCEEDED -> createFailure(ErrorCode.QUOTA_EXCEEDED, "the put would raise the workspace's chunk count above max_chunks=" + operation.getMaxChunks());
-case WORKSPACE_RESTORING ->
+            case QUOTA_EXCEEDED ->
+                createFailure(
+                        ErrorCode.QUOTA_EXCEEDED,
+                        "the put would raise the workspace's chunk count above max_chunks=" + operation.getMaxChunks());
+            case WORKSPACE_RESTORING ->
                 createFailure(ErrorCode.UNAVAILABLE, "the workspace is being restored from a backup");
             case DISK_FULL ->
                 createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");

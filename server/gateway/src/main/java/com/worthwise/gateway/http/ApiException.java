@@ -102,15 +102,15 @@ public final class ApiException extends RuntimeException {
     }
 
     /** Returns true if {@link #fromFailure} would return the refusal of a limit or of an overload. */
-public static boolean isRefusal(Throwable failure) {
-return switch (Futures.unwrapFailure(failure)) {
-case ApiException exception -> exception.code.isCapacityRefusal();
-case RpcException exception -> exception.getStatus() == RpcStatus.OVERLOADED;
-default -> false;
-};
-}
+    public static boolean isRefusal(Throwable failure) {
+        return switch (Futures.unwrapFailure(failure)) {
+            case ApiException exception -> exception.code.isCapacityRefusal();
+            case RpcException exception -> exception.getStatus() == RpcStatus.OVERLOADED;
+            default -> false;
+        };
+    }
 
-/** Returns client input in quotes for an error message, shortened and without lone surrogates. */
+    /** Returns client input in quotes for an error message, shortened and without lone surrogates. */
     public static String quoteInput(String input) {
         String shortened = input.length() > MAX_QUOTED_CHARS ? input.substring(0, MAX_QUOTED_CHARS) + "..." : input;
         return '"' + new String(shortened.getBytes(UTF_8), UTF_8) + '"';

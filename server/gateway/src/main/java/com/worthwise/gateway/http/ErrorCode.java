@@ -7,7 +7,7 @@ public enum ErrorCode {
     INVALID_REQUEST(400),
     UNAUTHORIZED(401),
     FORBIDDEN(403),
-QUOTA_EXCEEDED(403),
+    QUOTA_EXCEEDED(403),
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
     STALE_SOURCE_VERSION(409),
@@ -18,7 +18,7 @@ QUOTA_EXCEEDED(403),
     TOO_LARGE(413),
     BACKLOG_FULL(429),
     OVERLOADED(429),
-RATE_LIMITED(429),
+    RATE_LIMITED(429),
     INTERNAL_ERROR(500),
     DOCUMENT_DAMAGED(500),
     UNAVAILABLE(503),
@@ -42,11 +42,11 @@ RATE_LIMITED(429),
     }
 
     /** Returns true for the refusal of a limit or of an overload. */
-public boolean isCapacityRefusal() {
-return status == 429 || this == QUOTA_EXCEEDED;
-}
+    public boolean isCapacityRefusal() {
+        return status == 429 || this == QUOTA_EXCEEDED;
+    }
 
-/** Returns true if the request had no effect and the same request can succeed later. */
+    /** Returns true if the request had no effect and the same request can succeed later. */
     boolean isRetryableRefusal() {
         return status == 429 || status == 503;
     }

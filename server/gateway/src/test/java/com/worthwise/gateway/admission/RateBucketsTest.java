@@ -1,10 +1,12 @@
 package com.worthwise.gateway.admission;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.routing.tenant.WorkspaceRankings;
 import com.worthwise.runtime.Clock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import com.worthwise.routing.tenant.WorkspaceRankings;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RateBucketsTest {
     private long nowNanos;
     private final Clock clock = new Clock() {

@@ -68,15 +68,16 @@ public final class WriteTransaction {
     }
 
     /** Returns true if {@code decision} adds chunks, and leaves its workspace with more than {@code maxChunkCount}. */
-public boolean exceedsChunkCount(Decision decision, long maxChunkCount) {
-if (!(decision instanceof Decision.DocumentChange change)) {
-return false;
-}
-int addedCount = countChunks(change.row()) - countChunks(change.previous());
-return addedCount > 0 && readWorkspace(Keys.getWorkspaceKey(change.key())).getChunkCount() + addedCount > maxChunkCount;
-}
+    public boolean exceedsChunkCount(Decision decision, long maxChunkCount) {
+        if (!(decision instanceof Decision.DocumentChange change)) {
+            return false;
+        }
+        int addedCount = countChunks(change.row()) - countChunks(change.previous());
+        return addedCount > 0
+                && readWorkspace(Keys.getWorkspaceKey(change.key())).getChunkCount() + addedCount > maxChunkCount;
+    }
 
-/** Returns the outcomes of the added decisions. */
+    /** Returns the outcomes of the added decisions. */
     public WriteOutcomes.Builder createOutcomes() {
         WriteOutcomes.Builder result = outcomes.clone();
         for (WorkspaceUpdate.Builder workspace : workspaces.values()) {

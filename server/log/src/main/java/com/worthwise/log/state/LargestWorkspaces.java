@@ -1,24 +1,25 @@
 package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import java.util.List;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
+import com.worthwise.protocol.message.WorkspaceRanking;
+import com.worthwise.protocol.message.WorkspaceState;
+import com.worthwise.routing.tenant.WorkspaceRankings;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.WorkspaceRanking;
-import com.worthwise.routing.tenant.WorkspaceRankings;
-import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.protocol.message.WorkspaceState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the workspaces of a partition that have the most chunks, in bounded memory. Thread-safe.
  *
@@ -53,7 +54,9 @@ public final class LargestWorkspaces {
                     WorkspaceRanking ranking = verifyCandidates(limit);
                     synchronized (this) {
                         if (isCurrentScan(awaitedScan)) {
-                            double lastCount = ranking.getWorkspacesCount() < limit ? 0 : ranking.getWorkspaces(limit - 1).getValue();
+                            double lastCount = ranking.getWorkspacesCount() < limit
+                                    ? 0
+                                    : ranking.getWorkspaces(limit - 1).getValue();
                             if (lastCount >= (double) maxOmittedCount) {
                                 return CompletableFuture.completedFuture(ranking);
                             }
@@ -112,7 +115,10 @@ public final class LargestWorkspaces {
                 if (entries.size() < SCAN_STEP_COUNT || !isCurrentScan(result)) {
                     result.complete(true);
                 } else {
-                    scheduleStep(result, KeyRanges.createRange(entries.getLast().getWorkspaceKey(), range.getEndKey()), executor);
+                    scheduleStep(
+                            result,
+                            KeyRanges.createRange(entries.getLast().getWorkspaceKey(), range.getEndKey()),
+                            executor);
                 }
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
@@ -128,7 +134,8 @@ public final class LargestWorkspaces {
             if (highestCounts.size() == limit && highestCounts.element() >= candidate.chunkCount()) {
                 break;
             }
-            WorkspaceRow row = LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(candidate.key()));
+            WorkspaceRow row =
+                    LogTables.parseMessage(WorkspaceRow.parser(), state.readStoredWorkspace(candidate.key()));
             putCandidate(candidate.key(), row.getChunkCount(), row.getLatestVersion());
             if (row.getChunkCount() > 0) {
                 countsById.put(Keys.getWorkspaceId(candidate.key()), (double) row.getChunkCount());
@@ -159,7 +166,9 @@ public final class LargestWorkspaces {
 
     private synchronized List<Candidate> sortCandidates() {
         return candidatesByKey.values().stream()
-                .sorted(Comparator.comparingLong(Candidate::chunkCount).reversed().thenComparing(Candidate::key, Keys::compareKeys))
+                .sorted(Comparator.comparingLong(Candidate::chunkCount)
+                        .reversed()
+                        .thenComparing(Candidate::key, Keys::compareKeys))
                 .toList();
     }
 }

@@ -1,6 +1,5 @@
 package com.worthwise.log.state;
 
-import com.worthwise.log.message.WorkspaceUpdate;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
 import com.worthwise.log.message.BacklogSummary;
@@ -10,6 +9,7 @@ import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.message.WorkspaceUpdate;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.PartitionEpochs;
@@ -53,7 +53,7 @@ public final class PartitionState {
     private final Database database;
     private final Listener listener;
     private final VersionMap versionMap;
-private final LargestWorkspaces largestWorkspaces = new LargestWorkspaces(this);
+    private final LargestWorkspaces largestWorkspaces = new LargestWorkspaces(this);
     private volatile AppliedState applied;
     private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
@@ -94,10 +94,10 @@ private final LargestWorkspaces largestWorkspaces = new LargestWorkspaces(this);
     }
 
     public LargestWorkspaces getLargestWorkspaces() {
-return largestWorkspaces;
-}
+        return largestWorkspaces;
+    }
 
-public AppliedState getApplied() {
+    public AppliedState getApplied() {
         return applied;
     }
 
@@ -142,9 +142,9 @@ public AppliedState getApplied() {
         OutcomeBatch rows = new OutcomeBatch(outcomes, listener.isPurging() ? database : null);
         rows.commitRows(versionMap, batch -> writeBatch(database, batch, position));
         for (WorkspaceUpdate workspace : outcomes.getWorkspacesList()) {
-largestWorkspaces.offerRow(workspace.getKey(), workspace.getRow());
-}
-publishChanges(outcomes, position);
+            largestWorkspaces.offerRow(workspace.getKey(), workspace.getRow());
+        }
+        publishChanges(outcomes, position);
         publishState(position, applied.partition());
         if (rows.isPurgeQueued()) {
             listener.onPurgeQueued();
@@ -237,7 +237,7 @@ publishChanges(outcomes, position);
             listener.onPurgeQueued();
             versionMap.resetState(position.getAppliedVersion());
             largestWorkspaces.reset();
-listener.onVersionMapReset();
+            listener.onVersionMapReset();
         }
     }
 
@@ -263,7 +263,7 @@ listener.onVersionMapReset();
         if (loadEnded) {
             listener.onPurgeQueued();
             largestWorkspaces.reset();
-listener.onVersionMapReset();
+            listener.onVersionMapReset();
         }
         return Optional.ofNullable(refusal);
     }
@@ -435,7 +435,7 @@ listener.onVersionMapReset();
             copyProgress = new CatchUpProgress();
             listener.onPurgeQueued();
             largestWorkspaces.reset();
-listener.onVersionMapReset();
+            listener.onVersionMapReset();
         }
         return !applied.copying();
     }

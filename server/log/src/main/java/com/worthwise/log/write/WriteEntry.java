@@ -80,11 +80,11 @@ final class WriteEntry {
         }
         Decision decision = transaction.evaluateOperation(operation, prepared.textStatus());
         if (operation.hasMaxChunks() && transaction.exceedsChunkCount(decision, operation.getMaxChunks())) {
-// The refusal describes rows, so it waits for the entry.
-admittedCount++;
-return Decision.createResult(Outcome.QUOTA_EXCEEDED, 0);
-}
-Outcome refusal = reservation.admitOperation(operation, decision, deferrable);
+            // The refusal describes rows, so it waits for the entry.
+            admittedCount++;
+            return Decision.createResult(Outcome.QUOTA_EXCEEDED, 0);
+        }
+        Outcome refusal = reservation.admitOperation(operation, decision, deferrable);
         if (refusal != null) {
             return Decision.createResult(refusal, 0);
         }

@@ -1,12 +1,13 @@
 package com.worthwise.routing.tenant;
 
 import com.worthwise.protocol.ChunkHash;
-import java.util.concurrent.ConcurrentHashMap;
+import com.worthwise.protocol.message.WorkspaceLimits;
+import com.worthwise.protocol.message.WorkspaceLimitsList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import com.worthwise.protocol.message.WorkspaceLimits;
-import com.worthwise.protocol.message.WorkspaceLimitsList;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** The workspaces that have limits of their own. One thread at a time changes it, and any thread can read it. */
 public final class LimitTable {
     /** Every gateway holds all entries, and receives them in one message. */
@@ -50,7 +51,9 @@ public final class LimitTable {
     }
 
     public WorkspaceLimitsList listLimits() {
-        return WorkspaceLimitsList.newBuilder().addAllLimits(new TreeMap<>(limitsById).values()).build();
+        return WorkspaceLimitsList.newBuilder()
+                .addAllLimits(new TreeMap<>(limitsById).values())
+                .build();
     }
 
     private static long measureBytes(WorkspaceLimits limits) {
@@ -61,6 +64,9 @@ public final class LimitTable {
         byte[] bytes = limits.toByteArray();
         return isEmpty(limits)
                 ? 0
-                : ChunkHash.hashText(bytes, 0, bytes.length).toBytes().asReadOnlyByteBuffer().getLong();
+                : ChunkHash.hashText(bytes, 0, bytes.length)
+                        .toBytes()
+                        .asReadOnlyByteBuffer()
+                        .getLong();
     }
 }

@@ -1,9 +1,10 @@
 package com.worthwise.routing.tenant;
 
+import com.worthwise.protocol.message.UsageMeasure;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import com.worthwise.protocol.message.UsageMeasure;
+
 /**
  * Sums each {@link UsageMeasure} by workspace, in bounded memory. Not thread-safe.
  *

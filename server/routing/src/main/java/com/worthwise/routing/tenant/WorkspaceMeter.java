@@ -1,16 +1,17 @@
 package com.worthwise.routing.tenant;
 
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.UsageMeasure;
+import com.worthwise.protocol.message.WorkspaceRanking;
 import com.worthwise.runtime.Clock;
-import java.util.concurrent.CompletableFuture;
+import com.worthwise.runtime.NodeEnvironment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import com.worthwise.runtime.NodeEnvironment;
-import java.util.function.Supplier;
-import com.worthwise.protocol.TenantMethods;
 import java.util.TreeMap;
-import com.worthwise.protocol.message.UsageMeasure;
-import com.worthwise.protocol.message.WorkspaceRanking;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
 /** Measures what each workspace uses of one node, for the last second and the last minute. Thread-safe. */
 public final class WorkspaceMeter {
     private static final int SECONDS_PER_SLICE = 10;
@@ -31,9 +32,12 @@ public final class WorkspaceMeter {
     }
 
     public void registerHandler(NodeEnvironment environment) {
-        environment.getTransport().registerHandler(
-                TenantMethods.READ_USAGE,
-                request -> CompletableFuture.supplyAsync(() -> rankRates(request.getMeasure()), environment.getWorkerExecutor()));
+        environment
+                .getTransport()
+                .registerHandler(
+                        TenantMethods.READ_USAGE,
+                        request -> CompletableFuture.supplyAsync(
+                                () -> rankRates(request.getMeasure()), environment.getWorkerExecutor()));
     }
 
     /** Counts one search, write or refusal. */
@@ -44,9 +48,9 @@ public final class WorkspaceMeter {
 
     /** Records work that used {@code cpuNanos} of a core, and that occupied a thread for {@code busyNanos}. An empty {@code workspaceId} is ignored. */
     public synchronized void recordWork(String workspaceId, long cpuNanos, long busyNanos) {
-if (workspaceId.isEmpty()) {
-return;
-}
+        if (workspaceId.isEmpty()) {
+            return;
+        }
         advanceTime();
         currentSecond.addAmount(workspaceId, UsageMeasure.CPU_NANOS, cpuNanos);
         currentSecond.addAmount(workspaceId, UsageMeasure.BUSY_NANOS, busyNanos);
@@ -59,7 +63,10 @@ return;
         try {
             return work.get();
         } finally {
-            recordWork(workspaceId.get(), clock.getThreadCpuNanos() - startCpuNanos, clock.getMonotonicNanos() - startNanos);
+            recordWork(
+                    workspaceId.get(),
+                    clock.getThreadCpuNanos() - startCpuNanos,
+                    clock.getMonotonicNanos() - startNanos);
         }
     }
 
@@ -83,7 +90,8 @@ return;
         Map<String, Double> sharesById = new HashMap<>();
         synchronized (this) {
             advanceTime();
-            long totalNanos = currentSecond.getTotal(UsageMeasure.BUSY_NANOS) + previousSecond.getTotal(UsageMeasure.BUSY_NANOS);
+            long totalNanos =
+                    currentSecond.getTotal(UsageMeasure.BUSY_NANOS) + previousSecond.getTotal(UsageMeasure.BUSY_NANOS);
             currentSecond.collectValues(UsageMeasure.BUSY_NANOS, 1.0 / (double) totalNanos, sharesById);
             previousSecond.collectValues(UsageMeasure.BUSY_NANOS, 1.0 / (double) totalNanos, sharesById);
         }

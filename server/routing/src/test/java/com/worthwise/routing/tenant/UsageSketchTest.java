@@ -1,10 +1,12 @@
 package com.worthwise.routing.tenant;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.protocol.message.UsageMeasure;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import com.worthwise.protocol.message.UsageMeasure;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class UsageSketchTest {
     @Test
     void keepsTheHeaviestOfEachMeasureAmongAMillionWorkspaces() {

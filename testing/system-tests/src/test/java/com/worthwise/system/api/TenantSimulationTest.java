@@ -1,16 +1,18 @@
 package com.worthwise.system.api;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.protocol.TenantMethods;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import com.worthwise.protocol.TenantMethods;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 @Execution(ExecutionMode.CONCURRENT)
 class TenantSimulationTest {
     private static final String PARAGRAPH = "word ".repeat(140) + "\n\n";
@@ -24,7 +26,9 @@ class TenantSimulationTest {
                 .hasToString("{\"searches_per_second\":5,\"writes_per_second\":null,\"max_chunks\":7}");
         putLimits("a", "{'writes_per_second': 3, 'max_chunks': null}");
 
-        assertThat(secondGateway.sendRequest("GET", "/v1/admin/workspaces/a/limits").requireSuccess())
+        assertThat(secondGateway
+                        .sendRequest("GET", "/v1/admin/workspaces/a/limits")
+                        .requireSuccess())
                 .hasToString("{\"searches_per_second\":null,\"writes_per_second\":3,\"max_chunks\":1000}");
         for (String body : List.of("{'max_chunks': -1}", "{'max_chunks': '1'}", "{'chunks': 1}")) {
             api.client.sendRequest("PUT", "/v1/admin/workspaces/a/limits", body).requireProblem(400, "invalid_request");
@@ -37,7 +41,8 @@ class TenantSimulationTest {
         putPage(api.client, "a", "page", 1).requireSuccess();
         putLimits("a", "{'searches_per_second': 5}");
 
-        assertThat(countSearchesInTenSeconds(List.of(api.client, secondGateway))).isBetween(45, 62);
+        assertThat(countSearchesInTenSeconds(List.of(api.client, secondGateway)))
+                .isBetween(45, 62);
         assertThat(countSearchesInTenSeconds(List.of(secondGateway))).isBetween(45, 56);
         searchWorkspace(api.client, "b").requireSuccess();
     }
@@ -52,13 +57,16 @@ class TenantSimulationTest {
         String path = "/v1/workspaces/a/documents/first";
         secondGateway.sendRequest("PATCH", path, "{'title': 'new'}").requireProblem(429, "rate_limited");
         secondGateway.sendRequest("PATCH", path, "{'readers': ['ann', 'bob']}").requireSuccess();
-        JsonNode results = secondGateway.sendRequest("POST", "/v1/batch", """
+        JsonNode results = secondGateway
+                .sendRequest("POST", "/v1/batch", """
                 {'operations': [
                   {'op': 'put', 'workspace_id': 'a', 'document_id': 'first', 'text': 'new'},
                   {'op': 'put', 'workspace_id': 'b', 'document_id': 'first', 'text': 'new'},
                   {'op': 'restrict', 'workspace_id': 'a', 'document_id': 'first', 'readers': ['ann']},
                   {'op': 'delete', 'workspace_id': 'a', 'document_id': 'second'}]}
-                """).requireSuccess().path("results");
+                """)
+                .requireSuccess()
+                .path("results");
         assertThat(results.findValuesAsText("status")).containsExactly("429", "200", "200", "200");
         secondGateway.sendRequest("DELETE", path).requireSuccess();
         secondGateway.sendRequest("DELETE", "/v1/workspaces/a").requireSuccess();
@@ -68,9 +76,13 @@ class TenantSimulationTest {
     void quotaRefusesExactlyThePutsThatAddChunksAboveIt() {
         putLimits("a", "{'max_chunks': 5}");
         List<Map<String, String>> puts = IntStream.range(0, 8)
-                .mapToObj(index -> Map.of("op", "put", "workspace_id", "a", "document_id", "page" + index, "text", "one chunk"))
+                .mapToObj(index ->
+                        Map.of("op", "put", "workspace_id", "a", "document_id", "page" + index, "text", "one chunk"))
                 .toList();
-        assertThat(api.client.sendRequest("POST", "/v1/batch", Map.of("operations", puts)).requireSuccess().findValuesAsText("code"))
+        assertThat(api.client
+                        .sendRequest("POST", "/v1/batch", Map.of("operations", puts))
+                        .requireSuccess()
+                        .findValuesAsText("code"))
                 .containsExactly("quota_exceeded", "quota_exceeded", "quota_exceeded");
 
         putLimits("a", "{'max_chunks': 2}");
@@ -137,12 +149,26 @@ class TenantSimulationTest {
         for (String kind : List.of("put", "delete")) {
             List<Map<String, String>> operations = IntStream.range(0, 2100)
                     .mapToObj(index -> kind.equals("put")
-                            ? Map.of("op", kind, "workspace_id", "w" + index, "document_id", "page", "text", createText(2))
+                            ? Map.of(
+                                    "op",
+                                    kind,
+                                    "workspace_id",
+                                    "w" + index,
+                                    "document_id",
+                                    "page",
+                                    "text",
+                                    createText(2))
                             : Map.of("op", kind, "workspace_id", "w" + index, "document_id", "page"))
                     .toList();
-            assertThat(single.client.sendRequest("POST", "/v1/batch", Map.of("operations", operations)).requireSuccess().findValues("code"))
+            assertThat(single.client
+                            .sendRequest("POST", "/v1/batch", Map.of("operations", operations))
+                            .requireSuccess()
+                            .findValues("code"))
                     .isEmpty();
-            assertThat(single.client.sendRequest("GET", "/v1/admin/top-workspaces?by=chunks&limit=1").requireSuccess().findValuesAsText("value"))
+            assertThat(single.client
+                            .sendRequest("GET", "/v1/admin/top-workspaces?by=chunks&limit=1")
+                            .requireSuccess()
+                            .findValuesAsText("value"))
                     .containsExactly(kind.equals("put") ? "2" : "1");
         }
     }
@@ -159,16 +185,20 @@ class TenantSimulationTest {
     }
 
     private List<String> listTop(String measure, int limit) {
-        return api.client.sendRequest("GET", "/v1/admin/top-workspaces?by=" + measure + "&limit=" + limit)
+        return api.client
+                .sendRequest("GET", "/v1/admin/top-workspaces?by=" + measure + "&limit=" + limit)
                 .requireSuccess()
                 .path("workspaces")
                 .valueStream()
-                .map(entry -> entry.path("workspace_id").asText() + "=" + entry.path("value").asText())
+                .map(entry -> entry.path("workspace_id").asText() + "="
+                        + entry.path("value").asText())
                 .toList();
     }
 
     private JsonNode putLimits(String workspaceId, String body) {
-        return api.client.sendRequest("PUT", "/v1/admin/workspaces/" + workspaceId + "/limits", body).requireSuccess();
+        return api.client
+                .sendRequest("PUT", "/v1/admin/workspaces/" + workspaceId + "/limits", body)
+                .requireSuccess();
     }
 
     private static Reply searchWorkspace(ApiClient gateway, String workspaceId) {
@@ -176,10 +206,15 @@ class TenantSimulationTest {
     }
 
     private static Reply putPage(ApiClient gateway, String workspaceId, String documentId, int chunkCount) {
-        return gateway.sendRequest("PUT", "/v1/workspaces/" + workspaceId + "/documents/" + documentId, Map.of("text", createText(chunkCount)));
+        return gateway.sendRequest(
+                "PUT",
+                "/v1/workspaces/" + workspaceId + "/documents/" + documentId,
+                Map.of("text", createText(chunkCount)));
     }
 
     private static String createText(int chunkCount) {
-        return IntStream.range(0, chunkCount).mapToObj(index -> index + " " + PARAGRAPH).collect(Collectors.joining());
+        return IntStream.range(0, chunkCount)
+                .mapToObj(index -> index + " " + PARAGRAPH)
+                .collect(Collectors.joining());
     }
 }

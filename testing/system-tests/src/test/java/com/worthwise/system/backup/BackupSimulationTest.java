@@ -45,7 +45,7 @@ class BackupSimulationTest {
                 .path("key_id")
                 .asText();
         source.requireSuccess("POST", "/v1/admin/keys", Map.of("name", "kept", "scopes", List.of("read")));
-JsonNode limits = source.requireSuccess("PUT", "/v1/admin/workspaces/limited/limits", Map.of("max_chunks", 0));
+        JsonNode limits = source.requireSuccess("PUT", "/v1/admin/workspaces/limited/limits", Map.of("max_chunks", 0));
         source.requireOutcome("succeeded", "splits", Map.of("store", "log", "workspace_id", "notes"));
         editNotes(source);
         String time = source.flushBackup();
@@ -63,8 +63,12 @@ JsonNode limits = source.requireSuccess("PUT", "/v1/admin/workspaces/limited/lim
         assertThat(target.listContent()).containsExactlyElementsOf(content);
         assertThat(target.requireSuccess("GET", "/v1/admin/keys", null))
                 .isEqualTo(source.requireSuccess("GET", "/v1/admin/keys", null));
-assertThat(target.requireSuccess("GET", "/v1/admin/workspaces/limited/limits", null)).isEqualTo(limits);
-assertThat(target.operator.sendRequest("PUT", "/v1/workspaces/limited/documents/page", Map.of("text", "new")).status()).isEqualTo(403);
+        assertThat(target.requireSuccess("GET", "/v1/admin/workspaces/limited/limits", null))
+                .isEqualTo(limits);
+        assertThat(target.operator
+                        .sendRequest("PUT", "/v1/workspaces/limited/documents/page", Map.of("text", "new"))
+                        .status())
+                .isEqualTo(403);
         target.verifyStores();
         assertThat(target.countEmbeddedChunks()).isZero();
         assertThat(target.putDocument("notes", "page-0", Map.of("text", "new"))).isGreaterThan(lastVersion);

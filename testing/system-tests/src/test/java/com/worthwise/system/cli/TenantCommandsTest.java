@@ -1,21 +1,22 @@
 package com.worthwise.system.cli;
 
-import com.worthwise.system.ClusterExtension;
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.client.model.DocumentWrite;
-import org.junit.jupiter.api.extension.ExtendWith;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.worthwise.launcher.LocalCluster;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import com.worthwise.client.WorthwiseClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.worthwise.client.model.WorkspaceLimits;
+
+import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.Document;
+import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WorkspaceLimits;
+import com.worthwise.launcher.LocalCluster;
+import com.worthwise.system.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(ClusterExtension.class)
 @Timeout(300)
@@ -40,7 +41,8 @@ final class TenantCommandsTest {
                 .containsPattern("writes_per_second +unlimited");
         assertThatThrownBy(() -> putPublicPage("page")).hasMessageContaining("max_chunks=0");
 
-        assertThat(runCommand("top", "--by", "refusals", "--limit", "1000").requireOutput()).containsPattern(workspaceId + " +0\\.016667");
+        assertThat(runCommand("top", "--by", "refusals", "--limit", "1000").requireOutput())
+                .containsPattern(workspaceId + " +0\\.016667");
         assertThat(runCommand("top", "--by", "size").exitCode()).isNotZero();
     }
 
@@ -70,7 +72,8 @@ final class TenantCommandsTest {
         client.getAdmin().putLimits(workspaceId, new WorkspaceLimits(null, 0L, null));
         Path file = writeLines();
 
-        CompletableFuture<CommandResult> running = CompletableFuture.supplyAsync(() -> runCommand("import", "-w", workspaceId, file.toString()));
+        CompletableFuture<CommandResult> running =
+                CompletableFuture.supplyAsync(() -> runCommand("import", "-w", workspaceId, file.toString()));
         while (readPage().readers().contains("*")) {
             assertThat(running).isNotDone();
             Thread.sleep(50);

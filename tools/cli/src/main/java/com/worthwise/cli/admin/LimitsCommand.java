@@ -1,15 +1,16 @@
 package com.worthwise.cli.admin;
 
-import com.worthwise.client.AdminClient;
 import com.worthwise.cli.terminal.ClientCommand;
-import picocli.CommandLine.Command;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
 import com.worthwise.cli.terminal.TerminalText;
-import com.worthwise.client.model.WorkspaceLimits;
+import com.worthwise.client.AdminClient;
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.WorkspaceLimits;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
         name = "limits",
         description = "Show and set the limits of a workspace.",
@@ -18,16 +19,22 @@ import com.worthwise.client.WorthwiseClient;
 public final class LimitsCommand {
     @Command(name = "get", description = "Show the limits that are in effect.")
     static class GetLimits extends ClientCommand {
-        @Option(names = {"-w", "--workspace"}, required = true, paramLabel = "ID", description = "The workspace.")
+        @Option(
+                names = {"-w", "--workspace"},
+                required = true,
+                paramLabel = "ID",
+                description = "The workspace.")
         private String workspaceId = "";
 
         @Override
         protected final int runWithClient(WorthwiseClient client) {
             WorkspaceLimits limits = sendRequest(client.getAdmin(), workspaceId);
-            printResult(limits, () -> TerminalText.formatTable(List.of(
-                    createRow("searches_per_second", limits.searchesPerSecond()),
-                    createRow("writes_per_second", limits.writesPerSecond()),
-                    createRow("max_chunks", limits.maxChunks()))));
+            printResult(
+                    limits,
+                    () -> TerminalText.formatTable(List.of(
+                            createRow("searches_per_second", limits.searchesPerSecond()),
+                            createRow("writes_per_second", limits.writesPerSecond()),
+                            createRow("max_chunks", limits.maxChunks()))));
             return 0;
         }
 
@@ -45,10 +52,16 @@ public final class LimitsCommand {
         @Option(names = "--searches-per-second", paramLabel = "N", description = "Searches above this rate get 429.")
         private @Nullable Long searchesPerSecond;
 
-        @Option(names = "--writes-per-second", paramLabel = "N", description = "Puts and patches above this rate get 429.")
+        @Option(
+                names = "--writes-per-second",
+                paramLabel = "N",
+                description = "Puts and patches above this rate get 429.")
         private @Nullable Long writesPerSecond;
 
-        @Option(names = "--max-chunks", paramLabel = "N", description = "Puts that add chunks above this count get 403.")
+        @Option(
+                names = "--max-chunks",
+                paramLabel = "N",
+                description = "Puts that add chunks above this count get 403.")
         private @Nullable Long maxChunks;
 
         @Override

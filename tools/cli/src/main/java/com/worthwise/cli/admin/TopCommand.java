@@ -1,20 +1,22 @@
 package com.worthwise.cli.admin;
 
-import java.util.ArrayList;
 import com.worthwise.cli.terminal.ClientCommand;
-import picocli.CommandLine.Command;
+import com.worthwise.cli.terminal.TerminalText;
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.TopWorkspaces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import com.worthwise.cli.terminal.TerminalText;
-import com.worthwise.client.model.TopWorkspaces;
-import com.worthwise.client.WorthwiseClient;
+
 @Command(name = "top", description = "List the workspaces that use the most.")
 public final class TopCommand extends ClientCommand {
     @Option(
             names = "--by",
             paramLabel = "MEASURE",
-            description = "chunks, cpu (cores), or searches, writes or refusals per second. Rates are of the last minute. Default: cpu.")
+            description =
+                    "chunks, cpu (cores), or searches, writes or refusals per second. Rates are of the last minute. Default: cpu.")
     private String measure = "cpu";
 
     @Option(names = "--limit", paramLabel = "N", description = "How many workspaces to list. Default: 10.")
@@ -27,7 +29,9 @@ public final class TopCommand extends ClientCommand {
             printWarning("A node did not answer, so the values omit its part.");
         }
         List<List<String>> rows = new ArrayList<>(List.of(List.of("WORKSPACE", measure.toUpperCase(Locale.ROOT))));
-        top.workspaces().forEach(entry -> rows.add(List.of(entry.workspaceId(), entry.value().toPlainString())));
+        top.workspaces()
+                .forEach(entry ->
+                        rows.add(List.of(entry.workspaceId(), entry.value().toPlainString())));
         printResult(top, () -> TerminalText.formatTable(rows));
         return 0;
     }

@@ -31,7 +31,7 @@ final class RecordWriter {
     private static final String WORKSPACE_REOPENED = "workspace_reopened";
     private static final String QUOTA_EXCEEDED = "quota_exceeded";
 
-/** Refusals of a record's content, after which its readers can still be written. */
+    /** Refusals of a record's content, after which its readers can still be written. */
     private static final Set<Integer> CONTENT_REFUSALS = Set.of(400, 409, 413, 429);
 
     private static final Problem LATER_DELETION = new Problem(
@@ -246,7 +246,8 @@ final class RecordWriter {
 
     private boolean needsRestriction(PendingRecord entry) {
         return !entry.restrictionSent
-                && (CONTENT_REFUSALS.contains(entry.getResult().status()) || QUOTA_EXCEEDED.equals(entry.getResult().code()))
+                && (CONTENT_REFUSALS.contains(entry.getResult().status())
+                        || QUOTA_EXCEEDED.equals(entry.getResult().code()))
                 && entry.record.document().readers() != null
                 && !isUnorderedCopy(entry);
     }
@@ -335,7 +336,8 @@ final class RecordWriter {
         // A reopening implies a deletion.
         int status = problem.code().equals(WORKSPACE_REOPENED) ? 410 : problem.status();
         // A quota admits the later deletions and restrictions of the input.
-if (isUnavailable(problem) || (fatalStatuses.contains(status) && !problem.code().equals(QUOTA_EXCEEDED))) {
+        if (isUnavailable(problem)
+                || (fatalStatuses.contains(status) && !problem.code().equals(QUOTA_EXCEEDED))) {
             throw new CommandException(describeProblem(problem));
         }
         // After a 409, recordFailedPatch has decided that, or the readers include "*".
