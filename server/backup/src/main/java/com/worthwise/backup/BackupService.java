@@ -13,9 +13,9 @@ import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatResponse;
-import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.RoleService;
@@ -55,12 +55,12 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     private volatile String leaderAddress = "";
 
     /**
-     * @param model describes the node's embedder settings
+     * @param models describes the node's embedder settings
      * @param storeFactory opens a URL without any I/O
      */
-    public BackupService(NodeContext node, ModelRecord model, Function<URI, ObjectStore> storeFactory) {
+    public BackupService(NodeContext node, List<ModelRecord> models, Function<URI, ObjectStore> storeFactory) {
         this.node = node;
-        context = new BackupContext(node, model, storeFactory);
+        context = new BackupContext(node, models, storeFactory);
         jobs = new JobRunner(context, replicasByRole);
         loop = node.environment().createEventLoop("backup");
     }
@@ -91,15 +91,15 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         return monitor.fetchMembership();
     }
 
-    /** Loads the vectors of {@code range} from the cluster's own backup, if it has one, into a replica that is being rebuilt. */
-    public CompletableFuture<Boolean> loadVectors(BackupReplica replica, KeyRange range) {
+    /** Loads the vectors of {@code shard} from the cluster's own backup, if it has one, into a replica that is being rebuilt. */
+    public CompletableFuture<Boolean> loadVectors(BackupReplica replica, ShardDescriptor shard) {
         return context.getSettings()
                 .url()
                 .map(url -> CompletableFuture.completedFuture(url)
                         .thenComposeAsync(
                                 _ -> new VectorRebuild(
                                                 context, context.openBucket(url, getTasks()), jobs.getReadPermits())
-                                        .loadVectors(replica, range),
+                                        .loadVectors(replica, shard),
                                 loop))
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
     }

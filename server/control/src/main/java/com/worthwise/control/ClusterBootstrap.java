@@ -7,12 +7,14 @@ import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.control.planner.InitialPlacement;
 import com.worthwise.control.planner.Transitions;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Futures;
@@ -21,6 +23,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -135,6 +138,12 @@ final class ClusterBootstrap {
         LOGGER.info("placing {} partitions on {} nodes", partitionCount, nodes.size());
         ControllerCommand.Builder command = ControllerCommand.newBuilder();
         long lastId = partitionCount;
+        // The empty name of the embedder default sorts first.
+        String embedder = registry.getNodes().stream()
+                .flatMap(node -> node.models.stream())
+                .map(ModelRecord::getEmbedder)
+                .min(Comparator.naturalOrder())
+                .orElse(EmbedderNames.DEFAULT);
         for (InitialPlacement.PartitionLayout layout : InitialPlacement.createLayout(nodes, partitionCount)) {
             long partitionId = command.getPlannedPartitionsCount() + 1L;
             PlannedPartition.Builder partition = command.addPlannedPartitionsBuilder()
@@ -143,7 +152,7 @@ final class ClusterBootstrap {
                     .addAllMembers(context.createReplicas(layout.addresses()));
             for (InitialPlacement.ShardLayout shard : layout.shards()) {
                 partition.addShards(ShardChanges.createShard(
-                        shard.store(), ++lastId, shard.range(), context.createReplicas(shard.addresses())));
+                        shard.store(), ++lastId, shard.range(), context.createReplicas(shard.addresses()), embedder));
             }
         }
         planning = true;

@@ -134,6 +134,8 @@ final class ControllerLeader {
                 .putAllSilentNodeEpochs(silentNodeEpochs)
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
+                .setBackfillChunksPerSecond(operations.getBackfillRateLimit())
+                .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
         heartbeat.getPartitionReplicasList().stream()

@@ -227,14 +227,32 @@ final class ControllerState {
         return apiKeys.values();
     }
 
-    /** Returns the record with the model and dimensions of {@code model}. */
+    /** Returns the embedder of the last reembedding that succeeded. */
+    String getEmbedder() {
+        return counters.getEmbedder();
+    }
+
+    /** Returns the log index at which the last reembedding succeeded, or 0. */
+    long getReembeddingIndex() {
+        return counters.getReembeddingIndex();
+    }
+
+    List<ModelRecord> listModels(String embedder) {
+        return models.values().stream()
+                .filter(model -> model.getEmbedder().equals(embedder))
+                .toList();
+    }
+
+    /** Returns the record of the named embedder of {@code model}, or for {@code default} the one with its model and dimensions. */
     @Nullable
     ModelRecord findModel(ModelRecord model) {
         return models.get(getModelKey(model));
     }
 
     private static String getModelKey(ModelRecord model) {
-        return model.getDimensions() + "/" + model.getModel();
+        return model.getEmbedder().isEmpty()
+                ? model.getDimensions() + "/" + model.getModel()
+                : "embedder/" + model.getEmbedder();
     }
 
     /** Applies {@code command} in one write batch, and returns the first ID that it allocated. */
@@ -256,6 +274,11 @@ final class ControllerState {
             planPartitions(batch, command);
         }
         applyOperation(batch, index, command);
+        OperationRecord updated = command.getUpdatedOperation();
+        if (updated.hasReembedding() && updated.getStatus().getState() == OperationStatus.State.SUCCEEDED) {
+            next.setEmbedder(updated.getReembedding().getRequest().getEmbedder())
+                    .setReembeddingIndex(index);
+        }
         epochs.applyCommand(command, row -> putRow(batch, row));
         if (command.hasModel() && findModel(command.getModel()) == null) {
             putRow(batch, StateRow.newBuilder().setModel(command.getModel()));

@@ -130,6 +130,7 @@ final class NodeRegistry {
         node.traffic = heartbeat.getTraffic();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.vectorCapacity = heartbeat.getVectorCapacity();
+        node.models = heartbeat.getModelsList();
         node.totalDiskBytes = heartbeat.getTotalDiskBytes();
         node.quarantinedReplicaNames = heartbeat.getQuarantinedReplicasList();
         node.recordReplicas(heartbeat, nowMillis, loadWindowMillis);

@@ -45,6 +45,7 @@ final class OperationManager {
 
     private final SplitBackoff splitBackoff;
     private final ErasureRequests erasureRequests;
+    private final Reembeddings reembeddings;
     private final Set<String> startingDrainAddresses = new HashSet<>();
     private int startingCount;
     private long scannedIndex = -1;
@@ -54,6 +55,7 @@ final class OperationManager {
         context = cluster.context();
         splitBackoff = new SplitBackoff(context);
         erasureRequests = new ErasureRequests(context.state);
+        reembeddings = new Reembeddings(cluster, operations.values());
         adoptOperations();
     }
 
@@ -73,6 +75,11 @@ final class OperationManager {
                                 .count()
                 >= MAX_REQUESTED_OPERATIONS) {
             throw new RpcException(RpcStatus.OVERLOADED, MAX_REQUESTED_OPERATIONS + " operations are running already");
+        }
+        CompletableFuture<String> joined =
+                request.hasReembedding() ? reembeddings.joinRunningOperation(request.getReembedding()) : null;
+        if (joined != null) {
+            return joined.thenApply(this::getStatus);
         }
         OperationRecord.Builder record = createRecord(request);
         record.getStatusBuilder().setOperationId(operationId);
@@ -141,6 +148,7 @@ final class OperationManager {
     void advanceOperations() {
         adoptOperations();
         removeFinishedOperations();
+        reembeddings.endObsoleteWork();
         Set<List<Object>> splitWorkspaces = new HashSet<>();
         for (Operation operation : operations.values()) {
             SplitProgress split = operation.record.getSplit();
@@ -151,6 +159,11 @@ final class OperationManager {
             }
         }
         context.metrics.runningOperationCount.set(operations.size());
+    }
+
+    /** Returns the chunks that each node may embed in a second for backfills, or 0 for no limit. */
+    double getBackfillRateLimit() {
+        return reembeddings.getNodeRateLimit();
     }
 
     Set<String> listDrainingAddresses() {
@@ -231,6 +244,7 @@ final class OperationManager {
             case VERIFICATION -> new VerificationOperation(cluster, record);
             case COMPACTION -> new CompactionOperation(cluster, record);
             case DRAINED_ADDRESS -> new DrainOperation(cluster, record, this::listDrainingAddresses);
+            case REEMBEDDING -> reembeddings.createOperation(record);
             case RESTORE, KIND_NOT_SET ->
                 throw new IllegalStateException(
                         "operation " + record.getStatus().getOperationId() + " has kind=" + record.getKindCase());
@@ -275,6 +289,9 @@ final class OperationManager {
                 createRecord("drain", "waiting to start")
                         .setDrainedAddress(DrainOperation.validateDrain(
                                 cluster, request.getDrain().getNodeName(), listDrainingAddresses()));
+            case REEMBEDDING ->
+                createRecord("reembedding", "waiting to start")
+                        .setReembedding(reembeddings.validateRequest(request.getReembedding()));
             case KIND_NOT_SET -> throw createRejection("the request names no kind of operation");
         };
     }

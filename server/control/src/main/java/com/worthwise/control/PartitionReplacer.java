@@ -20,6 +20,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,8 +102,8 @@ final class PartitionReplacer {
                     .filter(candidate -> candidate.store() == store)
                     .findFirst()
                     .orElseThrow();
-            planned.addShards(
-                    ShardChanges.createShard(store, ++lastId, range, context.createReplicas(shard.addresses())));
+            planned.addShards(ShardChanges.createShard(
+                    store, ++lastId, range, context.createReplicas(shard.addresses()), selectEmbedder(lost)));
         }
         LOGGER.warn("replacing partition {} by an empty one: range={}", lost.partitionId, KeyRanges.formatRange(range));
         ControllerCommand.Builder command = ControllerCommand.newBuilder().addPlannedPartitions(planned);
@@ -126,6 +127,15 @@ final class PartitionReplacer {
                     .ifPresent(stored -> replacement.setNewPartitionId(stored.getPartitionId()));
             return replacement.setRange(range).setEmpty(true).build();
         });
+    }
+
+    /** A running reembedding changes the replacement later, if that is necessary. */
+    private String selectEmbedder(TrackedPartition lost) {
+        return Stream.concat(Stream.of(lost), partitions.getPartitions().stream())
+                .flatMap(partition -> Stream.ofNullable(partition.descriptor))
+                .map(ShardTables::getEmbedder)
+                .findFirst()
+                .orElse(context.state.getEmbedder());
     }
 
     private List<NodeView> listRunningNodes() {

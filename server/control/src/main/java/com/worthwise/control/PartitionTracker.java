@@ -8,6 +8,7 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.PartitionEpochs;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.Assignment;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
@@ -277,7 +278,7 @@ final class PartitionTracker {
                 .forEach(child -> trackPartition(
                         PartitionRecord.newBuilder().setLocation(child).build()));
         Stream.concat(
-                        descriptor.getShardsList().stream(),
+                        ShardTables.listAllShards(descriptor).stream(),
                         descriptor.getTransitionsList().stream()
                                 .flatMap(transition -> transition.getTargetsList().stream()))
                 .forEach(shard -> highestKnownId = Math.max(highestKnownId, shard.getShardId()));

@@ -2,8 +2,10 @@ package com.worthwise.control;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.Step;
+import com.worthwise.control.planner.Transitions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.ChangePartitionRequest;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Executes the steps that change a partition's shard table, one compare-and-set at a time for each partition. */
@@ -36,11 +39,13 @@ final class ShardChanges {
         this.partitions = partitions;
     }
 
-    /** Returns a shard whose embedding owner, if it is a vector shard, is the first of {@code replicas}. */
-    static ShardDescriptor createShard(Role store, long shardId, KeyRange range, List<Replica> replicas) {
+    /** Returns a shard whose embedding owner, if it is a vector shard, is the first of {@code replicas}. Other stores ignore {@code embedder}. */
+    static ShardDescriptor createShard(
+            Role store, long shardId, KeyRange range, List<Replica> replicas, String embedder) {
         return ShardDescriptor.newBuilder()
                 .setStore(store)
                 .setShardId(shardId)
+                .setEmbedder(store == Role.VECTOR ? embedder : "")
                 .setRange(range)
                 .addAllReplicas(replicas)
                 .setOwnerReplicaId(
@@ -48,10 +53,16 @@ final class ShardChanges {
                 .build();
     }
 
+    private static ShardDescriptor.Builder createTarget(
+            ShardDescriptor source, long shardId, KeyRange range, List<Replica> replicas) {
+        return createShard(source.getStore(), shardId, range, replicas, source.getEmbedder()).toBuilder()
+                .setBackfill(source.getBackfill());
+    }
+
     CompletableFuture<PartitionDescriptor> setOwner(Step.SetOwner step) {
         return changePartition(
-                step,
-                descriptor -> descriptor.getShardsList().contains(step.shard()),
+                step.subject().partitionId(),
+                descriptor -> ShardTables.listAllShards(descriptor).contains(step.shard()),
                 ChangePartitionRequest.newBuilder()
                         .setSetOwner(ChangePartitionRequest.SetOwner.newBuilder()
                                 .setShardId(step.shard().getShardId())
@@ -62,8 +73,7 @@ final class ShardChanges {
         ShardDescriptor source = step.shard();
         List<Replica> replicas = new ArrayList<>(step.keptReplicas());
         replicas.addAll(context.createReplicas(step.newAddresses()));
-        ShardDescriptor.Builder target =
-                createShard(source.getStore(), source.getShardId(), source.getRange(), replicas).toBuilder();
+        ShardDescriptor.Builder target = createTarget(source, source.getShardId(), source.getRange(), replicas);
         if (step.keptReplicas().stream().anyMatch(replica -> replica.getReplicaId() == source.getOwnerReplicaId())) {
             target.setOwnerReplicaId(source.getOwnerReplicaId());
         }
@@ -76,11 +86,12 @@ final class ShardChanges {
                 .thenCompose(firstId -> {
                     List<ShardDescriptor> targets = new ArrayList<>();
                     for (Step.SplitPart part : step.parts()) {
-                        targets.add(createShard(
-                                source.getStore(),
-                                firstId + targets.size(),
-                                part.range(),
-                                context.createReplicas(part.addresses())));
+                        targets.add(createTarget(
+                                        source,
+                                        firstId + targets.size(),
+                                        part.range(),
+                                        context.createReplicas(part.addresses()))
+                                .build());
                     }
                     return prepareTransition(step, source, targets);
                 });
@@ -96,7 +107,7 @@ final class ShardChanges {
                 .forEach(replica -> confirmations.add(confirmState(replica, StoreReplicaStatus.State.SERVING)));
         return Futures.collectResults(confirmations)
                 .thenCompose(_ -> changePartition(
-                        step,
+                        step.subject().partitionId(),
                         descriptor -> hasTransition(descriptor, step.transition()),
                         ChangePartitionRequest.newBuilder()
                                 .setCommitTransitionId(step.transition().getTransitionId())));
@@ -104,7 +115,7 @@ final class ShardChanges {
 
     CompletableFuture<PartitionDescriptor> abortTransition(Step.AbortTransition step) {
         return changePartition(
-                step,
+                step.subject().partitionId(),
                 descriptor -> hasTransition(descriptor, step.transition()),
                 ChangePartitionRequest.newBuilder()
                         .setAbortTransitionId(step.transition().getTransitionId()));
@@ -121,7 +132,7 @@ final class ShardChanges {
         List<Replica> childMembers = context.createReplicas(step.group().listAddresses());
         return context.allocateIds(1, partitions.getHighestKnownId())
                 .thenCompose(childId -> changePartition(
-                        step,
+                        step.subject().partitionId(),
                         descriptor -> KeyRanges.containsKey(descriptor.getRange(), step.splitKey()),
                         ChangePartitionRequest.newBuilder()
                                 .setSplitPartition(ChangePartitionRequest.SplitPartition.newBuilder()
@@ -130,32 +141,87 @@ final class ShardChanges {
                                         .addAllChildMembers(childMembers))));
     }
 
+    /** Gives each vector shard of {@code observed} a backfill shard of {@code embedder} on the same nodes. */
+    CompletableFuture<PartitionDescriptor> startBackfill(PartitionDescriptor observed, String embedder) {
+        List<ShardDescriptor> currentShards = ShardTables.findShards(observed, Role.VECTOR, observed.getRange());
+        return context.allocateIds(currentShards.size(), partitions.getHighestKnownId())
+                .thenCompose(firstId -> {
+                    ChangePartitionRequest.SetBackfill.Builder backfill =
+                            ChangePartitionRequest.SetBackfill.newBuilder();
+                    for (ShardDescriptor current : currentShards) {
+                        backfill.addShards(createShard(
+                                        Role.VECTOR,
+                                        firstId + backfill.getShardsCount(),
+                                        current.getRange(),
+                                        context.createReplicas(Transitions.listAddressesFromOwner(current)),
+                                        embedder)
+                                .toBuilder()
+                                .setBackfill(true));
+                    }
+                    return changePartition(
+                            observed.getPartitionId(),
+                            observed::equals,
+                            ChangePartitionRequest.newBuilder().setSetBackfill(backfill));
+                });
+    }
+
+    CompletableFuture<PartitionDescriptor> dropBackfill(PartitionDescriptor observed) {
+        return changePartition(
+                observed.getPartitionId(),
+                observed::equals,
+                ChangePartitionRequest.newBuilder()
+                        .setSetBackfill(ChangePartitionRequest.SetBackfill.getDefaultInstance()));
+    }
+
+    /** Asks the backfill replicas themselves first, as {@link #commitTransition} does. {@code isReady} judges each answer. */
+    CompletableFuture<PartitionDescriptor> switchEmbedder(
+            PartitionDescriptor observed, BiPredicate<ShardDescriptor, StoreReplicaStatus> isReady) {
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (ShardDescriptor shard : observed.getBackfillShardsList()) {
+            shard.getReplicasList()
+                    .forEach(replica ->
+                            answers.add(requestStatus(replica).thenApply(status -> isReady.test(shard, status))));
+        }
+        return Futures.collectResults(answers).thenCompose(results -> {
+            if (results.contains(false)) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "a backfill replica is no longer ready");
+            }
+            return changePartition(
+                    observed.getPartitionId(),
+                    descriptor -> descriptor.getBackfillShardsList().equals(observed.getBackfillShardsList()),
+                    ChangePartitionRequest.newBuilder().setSwitchEmbedder(true));
+        });
+    }
+
     private static boolean hasTransition(PartitionDescriptor descriptor, ShardTransition transition) {
         return descriptor.getTransitionsList().stream()
                 .anyMatch(candidate -> candidate.getTransitionId() == transition.getTransitionId());
     }
 
-    private CompletableFuture<Replica> confirmState(Replica replica, StoreReplicaStatus.State expectedState) {
+    private CompletableFuture<StoreReplicaStatus> requestStatus(Replica replica) {
         ReplicaRequest request =
                 ReplicaRequest.newBuilder().setReplicaId(replica.getReplicaId()).build();
         return context.callNode(
-                        replica.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, LeaderContext.CALL_TIMEOUT)
-                .thenApply(status -> {
-                    if (status.getState() != expectedState) {
-                        throw new RpcException(
-                                RpcStatus.UNAVAILABLE,
-                                "the replica at " + replica.getAddress() + " is " + status.getState() + ": expected "
-                                        + expectedState);
-                    }
-                    return replica;
-                });
+                replica.getAddress(), StoreMethods.GET_REPLICA_STATUS, request, LeaderContext.CALL_TIMEOUT);
+    }
+
+    private CompletableFuture<Replica> confirmState(Replica replica, StoreReplicaStatus.State expectedState) {
+        return requestStatus(replica).thenApply(status -> {
+            if (status.getState() != expectedState) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE,
+                        "the replica at " + replica.getAddress() + " is " + status.getState() + ": expected "
+                                + expectedState);
+            }
+            return replica;
+        });
     }
 
     private CompletableFuture<PartitionDescriptor> prepareTransition(
             Step step, ShardDescriptor source, List<ShardDescriptor> targets) {
         return changePartition(
-                step,
-                descriptor -> descriptor.getShardsList().contains(source),
+                step.subject().partitionId(),
+                descriptor -> ShardTables.listAllShards(descriptor).contains(source),
                 ChangePartitionRequest.newBuilder()
                         .setPrepareTransition(ShardTransition.newBuilder()
                                 .setTransitionId(context.createRandomId())
@@ -165,8 +231,8 @@ final class ShardChanges {
 
     /** Sends {@code change} after the partition's earlier changes, at its epoch then, if {@code precondition} holds. */
     private CompletableFuture<PartitionDescriptor> changePartition(
-            Step step, Predicate<PartitionDescriptor> precondition, ChangePartitionRequest.Builder change) {
-        TrackedPartition partition = partitions.getPartition(step.subject().partitionId());
+            long partitionId, Predicate<PartitionDescriptor> precondition, ChangePartitionRequest.Builder change) {
+        TrackedPartition partition = partitions.getPartition(partitionId);
         CompletableFuture<PartitionDescriptor> result = lastChanges
                 .getOrDefault(partition.partitionId, CompletableFuture.completedFuture(partition.getDescriptor()))
                 .handle((_, _) -> partition.getDescriptor())

@@ -211,6 +211,7 @@ final class StatusReport {
         ClusterStatus.Shard.Builder shard = status.addShardsBuilder()
                 .setStore(descriptor.getStore())
                 .setShardId(descriptor.getShardId())
+                .setEmbedder(descriptor.getEmbedder())
                 .setEpoch(descriptor.getEpoch())
                 .setRange(descriptor.getRange())
                 .setLeaderName(ownerAddress.isEmpty() ? "" : registry.getName(ownerAddress));

@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -44,6 +45,10 @@ final class TrackedNode {
     final SlowNodeDetector.Delays delays = new SlowNodeDetector.Delays();
 
     VectorCapacity vectorCapacity = VectorCapacity.getDefaultInstance();
+
+    /** The embedders in the settings of a vector or gateway node. */
+    List<ModelRecord> models = List.of();
+
     long freeDiskBytes;
     long totalDiskBytes;
     List<String> quarantinedReplicaNames = List.of();
@@ -76,6 +81,13 @@ final class TrackedNode {
     @Nullable
     GroupReplica findGroupReplica(long groupId) {
         return groupReplicas.get(groupId);
+    }
+
+    /** Returns true if the node has reported a vector replica, even a retired one, of another embedder than {@code embedder}. */
+    boolean hasOtherVectors(String embedder) {
+        return storeReplicas.values().stream()
+                .anyMatch(replica -> replica.status.hasEmbedder()
+                        && !replica.status.getEmbedder().equals(embedder));
     }
 
     boolean hasReplicas() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -96,10 +97,10 @@ final class TrackedPartition {
         busiestWorkspaceWriteRate.addSample(leaderStatus.getBusiestWorkspaceWritesPerSecond(), nowMillis);
     }
 
-    /** Returns the store replicas of {@code descriptor}, those that transitions create included. */
+    /** Returns the store replicas of {@code descriptor}, those of backfills and transitions included. */
     static List<Replica> listStoreReplicas(PartitionDescriptor descriptor) {
         List<Replica> replicas = new ArrayList<>();
-        descriptor.getShardsList().forEach(shard -> replicas.addAll(shard.getReplicasList()));
+        ShardTables.listAllShards(descriptor).forEach(shard -> replicas.addAll(shard.getReplicasList()));
         if (descriptor.getTransitionsCount() == 0) {
             return replicas;
         }

@@ -1,5 +1,6 @@
 package com.worthwise.embedder;
 
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.settings.Setting;
@@ -8,10 +9,14 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
-/** Settings of the embedding model and of the client that calls it. */
+/** Settings of an embedding model and of the client that calls it. The constants have the keys of the embedder {@code default}. */
 public final class EmbedderSettings {
     public static final int MAX_DIMENSIONS = 8192;
+
+    private static final String NAMED_PREFIX = "embedders.";
 
     public static final Setting<String> DOCUMENT_URL = declareUrl(
             "embedder.document_url",
@@ -101,14 +106,71 @@ public final class EmbedderSettings {
 
     private EmbedderSettings() {}
 
-    /** Returns the part of the model's identity that {@code settings} determine. It has no reference vector. */
-    public static ModelRecord describeModel(Settings settings) {
+    /** Returns {@code setting}, which is one of {@link #ALL}, under the key that it has for {@code embedder}. */
+    public static <T> Setting<T> selectSetting(String embedder, Setting<T> setting) {
+        return new Setting<>(
+                EmbedderNames.formatKey(
+                        embedder, setting.key().substring(setting.key().indexOf('.') + 1)),
+                setting.defaultValue(),
+                setting.acceptedValues(),
+                setting.description(),
+                setting.parser());
+    }
+
+    /** Returns the embedders of {@code settings} in name order. Beside named ones, {@code default} counts only if it has a URL. */
+    public static List<String> listEmbedders(Settings settings) {
+        SortedSet<String> embedders = listNamedEmbedders(settings);
+        if (embedders.isEmpty() || !settings.get(DOCUMENT_URL).isEmpty()) {
+            embedders.add(EmbedderNames.DEFAULT);
+        }
+        return List.copyOf(embedders);
+    }
+
+    /** Returns {@code declarations} under the keys of each {@code embedders.NAME} that {@code settings} mention. */
+    public static List<Setting<?>> listNamedSettings(Settings settings, List<Setting<?>> declarations) {
+        return listNamedEmbedders(settings).stream()
+                .<Setting<?>>flatMap(embedder -> declarations.stream().map(setting -> selectSetting(embedder, setting)))
+                .toList();
+    }
+
+    /** Returns the part of the identity of each embedder that {@code settings} determine. */
+    public static List<ModelRecord> describeModels(Settings settings) {
+        return listEmbedders(settings).stream()
+                .map(embedder -> describeModel(settings, embedder))
+                .toList();
+    }
+
+    /** Returns the part of the identity of {@code embedder} that {@code settings} determine. It has no reference vector. */
+    public static ModelRecord describeModel(Settings settings, String embedder) {
         return ModelRecord.newBuilder()
-                .setModel(settings.get(MODEL))
-                .setDimensions(settings.get(DIMENSIONS))
-                .setDocumentPrefix(settings.get(DOCUMENT_PREFIX))
-                .setQueryPrefix(settings.get(QUERY_PREFIX))
+                .setEmbedder(embedder)
+                .setModel(settings.get(selectSetting(embedder, MODEL)))
+                .setDimensions(settings.get(selectSetting(embedder, DIMENSIONS)))
+                .setDocumentPrefix(settings.get(selectSetting(embedder, DOCUMENT_PREFIX)))
+                .setQueryPrefix(settings.get(selectSetting(embedder, QUERY_PREFIX)))
                 .build();
+    }
+
+    /** Returns the label of {@code pool}, which is {@code documents} or {@code queries}, in the metrics and logs of {@code embedder}. */
+    public static String formatPool(String embedder, String pool) {
+        return embedder.isEmpty() ? pool : embedder + "/" + pool;
+    }
+
+    private static SortedSet<String> listNamedEmbedders(Settings settings) {
+        SortedSet<String> embedders = new TreeSet<>();
+        for (String key : new TreeSet<>(settings.values().keySet())) {
+            if (key.startsWith(NAMED_PREFIX)) {
+                String name = EmbedderNames.parseName(
+                        key.substring(NAMED_PREFIX.length(), Math.max(NAMED_PREFIX.length(), key.lastIndexOf('.'))));
+                if (name == null || name.isEmpty()) {
+                    throw new IllegalArgumentException(
+                            "invalid setting " + key + ": expected embedders.NAME.KEY with a NAME of "
+                                    + EmbedderNames.SYNTAX + ". The embedder default has the keys embedder.KEY");
+                }
+                embedders.add(name);
+            }
+        }
+        return embedders;
     }
 
     private static Setting<String> declareUrl(String key, String description) {

@@ -55,52 +55,65 @@ public final class OpenAiEmbedder implements Embedder {
     OpenAiEmbedder(
             NodeEnvironment environment,
             Function<URI, HttpClient> createHttpClient,
+            String embedder,
             String pool,
             String url,
             Setting<String> prefix,
             Setting<Duration> timeout) {
         if (url.isEmpty()) {
-            throw new IllegalArgumentException("setting " + EmbedderSettings.DOCUMENT_URL.key()
+            throw new IllegalArgumentException("setting "
+                    + EmbedderSettings.selectSetting(embedder, EmbedderSettings.DOCUMENT_URL)
+                            .key()
                     + " is required: expected the URL of an OpenAI-compatible endpoint, ending in /embeddings");
         }
         Settings settings = environment.getSettings();
         URI endpoint = URI.create(url);
         this.requestUri = endpoint.getRawPath() + (endpoint.getRawQuery() == null ? "" : "?" + endpoint.getRawQuery());
-        this.apiKeyHeader = settings.get(EmbedderSettings.API_KEY_HEADER);
-        this.apiKey = environment.registerLoader(current -> readApiKey(current.get(EmbedderSettings.API_KEY_FILE)));
-        this.timeout = settings.get(timeout);
-        this.model = settings.get(EmbedderSettings.MODEL);
-        this.dimensions = settings.get(EmbedderSettings.DIMENSIONS);
-        this.maxBatchInputs = settings.get(EmbedderSettings.MAX_BATCH_INPUTS);
-        this.maxBatchBytes = settings.get(EmbedderSettings.MAX_BATCH_BYTES);
+        this.apiKeyHeader = settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.API_KEY_HEADER));
+        this.apiKey = environment.registerLoader(current -> readApiKey(current, embedder));
+        this.timeout = settings.get(EmbedderSettings.selectSetting(embedder, timeout));
+        this.model = settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.MODEL));
+        this.dimensions = settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.DIMENSIONS));
+        this.maxBatchInputs = settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.MAX_BATCH_INPUTS));
+        this.maxBatchBytes = settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.MAX_BATCH_BYTES));
         this.requestEncoder = new EmbeddingRequestEncoder(
                 model,
-                settings.get(EmbedderSettings.SEND_DIMENSIONS) ? dimensions : null,
-                settings.get(EmbedderSettings.ENCODING_FORMAT));
-        this.prefix = ByteString.copyFromUtf8(settings.get(prefix).isEmpty() ? "" : settings.get(prefix) + " ");
+                settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.SEND_DIMENSIONS))
+                        ? dimensions
+                        : null,
+                settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.ENCODING_FORMAT)));
+        String prefixText = settings.get(EmbedderSettings.selectSetting(embedder, prefix));
+        this.prefix = ByteString.copyFromUtf8(prefixText.isEmpty() ? "" : prefixText + " ");
         this.timer = environment.getTimer();
         this.clock = environment.getClock();
-        this.metrics = new EmbedderMetrics(environment.getMeterRegistry(), pool);
+        this.metrics = new EmbedderMetrics(environment.getMeterRegistry(), EmbedderSettings.formatPool(embedder, pool));
         this.httpClient = createHttpClient.apply(endpoint);
     }
 
-    public static OpenAiEmbedder forDocuments(NodeEnvironment environment) {
+    public static OpenAiEmbedder forDocuments(NodeEnvironment environment, String embedder) {
         return new OpenAiEmbedder(
                 environment,
                 environment::createHttpClient,
+                embedder,
                 "documents",
-                environment.getSettings().get(EmbedderSettings.DOCUMENT_URL),
+                environment.getSettings().get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.DOCUMENT_URL)),
                 EmbedderSettings.DOCUMENT_PREFIX,
                 EmbedderSettings.DOCUMENT_TIMEOUT);
     }
 
-    public static OpenAiEmbedder forQueries(NodeEnvironment environment) {
-        String queryUrl = environment.getSettings().get(EmbedderSettings.QUERY_URL);
+    public static OpenAiEmbedder forQueries(NodeEnvironment environment, String embedder) {
+        String queryUrl =
+                environment.getSettings().get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.QUERY_URL));
         return new OpenAiEmbedder(
                 environment,
                 environment::createSearchHttpClient,
+                embedder,
                 "queries",
-                queryUrl.isEmpty() ? environment.getSettings().get(EmbedderSettings.DOCUMENT_URL) : queryUrl,
+                queryUrl.isEmpty()
+                        ? environment
+                                .getSettings()
+                                .get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.DOCUMENT_URL))
+                        : queryUrl,
                 EmbedderSettings.QUERY_PREFIX,
                 EmbedderSettings.QUERY_TIMEOUT);
     }
@@ -220,12 +233,14 @@ public final class OpenAiEmbedder implements Embedder {
         return EmbeddingResponseDecoder.decodeResponse(response.body(), inputCount, dimensions);
     }
 
-    /** Returns an empty key if {@code keyFile} is empty. */
-    private static String readApiKey(String keyFile) {
+    /** Returns an empty key if {@code embedder} has no key file. */
+    private static String readApiKey(Settings settings, String embedder) {
+        Setting<String> setting = EmbedderSettings.selectSetting(embedder, EmbedderSettings.API_KEY_FILE);
+        String keyFile = settings.get(setting);
         if (keyFile.isEmpty()) {
             return "";
         }
-        String description = EmbedderSettings.API_KEY_FILE.key() + "=" + keyFile;
+        String description = setting.key() + "=" + keyFile;
         try {
             String key = Files.readString(Path.of(keyFile)).strip();
             if (!key.matches("\\p{Graph}+")) {

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException.Kind;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpRequest;
@@ -182,6 +183,7 @@ class OpenAiEmbedderTest {
         Embedder embedder = new OpenAiEmbedder(
                 node,
                 _ -> loadingServer,
+                EmbedderNames.DEFAULT,
                 "queries",
                 "http://embedder:1/v1/embeddings",
                 EmbedderSettings.QUERY_PREFIX,
@@ -224,8 +226,9 @@ class OpenAiEmbedderTest {
                 .with(EmbedderSettings.SEND_DIMENSIONS, "true")
                 .with(EmbedderSettings.QUERY_PREFIX, "query:");
 
-        simulation.waitForResult(OpenAiEmbedder.forQueries(simulation.startNode("gateway:1", settings))
-                .embedTexts(List.of(ByteString.copyFromUtf8("plan"))));
+        simulation.waitForResult(
+                OpenAiEmbedder.forQueries(simulation.startNode("gateway:1", settings), EmbedderNames.DEFAULT)
+                        .embedTexts(List.of(ByteString.copyFromUtf8("plan"))));
 
         assertThat(requests.getFirst().headers().get("authorization")).isEqualTo("Bearer abc");
         assertThat(new String(requests.getFirst().body(), UTF_8)).contains("\"input\":[\"query: plan\"]");
@@ -253,7 +256,7 @@ class OpenAiEmbedderTest {
 
     private CompletableFuture<List<float[]>> embedTexts(Settings settings, List<String> texts) {
         nodeCount++;
-        return OpenAiEmbedder.forDocuments(simulation.startNode("vector:" + nodeCount, settings))
+        return OpenAiEmbedder.forDocuments(simulation.startNode("vector:" + nodeCount, settings), EmbedderNames.DEFAULT)
                 .embedTexts(texts.stream().map(ByteString::copyFromUtf8).toList());
     }
 

@@ -34,19 +34,19 @@ public class SegmentContext {
     final Queue<ByteBuffer> idleLogBlocks;
 
     /** The heap bytes of all {@link EntryBuffer}s. */
-    public final AtomicLong bufferBytes = new AtomicLong();
+    public final AtomicLong bufferBytes;
 
-    final List<LayerSet> replicaLayers = new CopyOnWriteArrayList<>();
+    final List<LayerSet> replicaLayers;
 
     /** One replica at a time rewrites all its segments, which bounds the temporary disk space and the write rate. */
-    final Semaphore collectionPermit = new Semaphore(1);
+    final Semaphore collectionPermit;
 
     // A merge holds several MiB of heap. Short ones never wait for long ones, during which segments accumulate.
-    private final Semaphore shortMergePermits = new Semaphore(2, true);
-    private final Semaphore longMergePermits = new Semaphore(2, true);
+    private final Semaphore shortMergePermits;
+    private final Semaphore longMergePermits;
 
     private final Executor loadExecutor;
-    private final Set<SectionCache.Key> loadingKeys = ConcurrentHashMap.newKeySet();
+    private final Set<SectionCache.Key> loadingKeys;
 
     /** Several stores can share {@code cache}. {@code maxBufferBytes} is on the heap. */
     public SegmentContext(
@@ -57,6 +57,12 @@ public class SegmentContext {
             SectionCache cache,
             long maxBufferBytes,
             ExtentMetrics metrics) {
+        bufferBytes = new AtomicLong();
+        replicaLayers = new CopyOnWriteArrayList<>();
+        collectionPermit = new Semaphore(1);
+        shortMergePermits = new Semaphore(2, true);
+        longMergePermits = new Semaphore(2, true);
+        loadingKeys = ConcurrentHashMap.newKeySet();
         this.disk = disk;
         disk.getSpace().addUnflushedByteCounter(bufferBytes::get);
         this.format = format;
@@ -68,6 +74,24 @@ public class SegmentContext {
         this.maxBufferBytes = maxBufferBytes;
 
         idleLogBlocks = EntryLog.createBlockPool(maxBufferBytes);
+    }
+
+    /** Creates a context for segments of another {@code format}, with the memory and the permits of {@code shared}. */
+    protected SegmentContext(SegmentContext shared, ExtentFormat format) {
+        this.format = format;
+        disk = shared.disk;
+        cache = shared.cache;
+        metrics = shared.metrics;
+        backgroundExecutor = shared.backgroundExecutor;
+        maxBufferBytes = shared.maxBufferBytes;
+        idleLogBlocks = shared.idleLogBlocks;
+        bufferBytes = shared.bufferBytes;
+        replicaLayers = shared.replicaLayers;
+        collectionPermit = shared.collectionPermit;
+        shortMergePermits = shared.shortMergePermits;
+        longMergePermits = shared.longMergePermits;
+        loadExecutor = shared.loadExecutor;
+        loadingKeys = shared.loadingKeys;
     }
 
     /** Call it after the capacity of the cache has decreased. */

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,7 +62,8 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
-    public GatewayService(NodeContext context, DirectoryCache directory, Embedder embedder, String administratorKey) {
+    public GatewayService(
+            NodeContext context, DirectoryCache directory, Map<String, Embedder> embedders, String administratorKey) {
         this.context = context;
         clock = context.environment().getClock();
         authenticator = new Authenticator(administratorKey, directory::hasAllCreatedKeys);
@@ -74,7 +76,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
         limiter = new WorkspaceLimiter(context, broadcast);
         usage = new UsageRecorder(context.meter());
-        routes = new RouteTable(context, embedder, directory, metrics, broadcast, limiter);
+        routes = new RouteTable(context, embedders, directory, metrics, broadcast, limiter);
     }
 
     @Override

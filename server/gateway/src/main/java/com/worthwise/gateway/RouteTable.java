@@ -25,6 +25,7 @@ import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.runtime.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -56,7 +57,7 @@ final class RouteTable {
 
     RouteTable(
             NodeContext context,
-            Embedder embedder,
+            Map<String, Embedder> embedders,
             DirectoryCache directory,
             GatewayMetrics metrics,
             NodeBroadcast broadcast,
@@ -81,7 +82,7 @@ final class RouteTable {
         LogReader logReader = new LogReader(context);
         search = new SearchApi(
                 context,
-                embedder,
+                embedders,
                 logReader::readDocument,
                 metrics,
                 settings.get(GatewaySettings.QUERY_LINGER),
@@ -210,6 +211,7 @@ final class RouteTable {
         admin.addRoute("admin", "POST", "/v1/admin/compactions", cluster::startCompaction);
         admin.addRoute("admin", "POST", "/v1/admin/upgrade/finalizations", cluster::finalizeUpgrade);
         admin.addRoute("admin", "POST", "/v1/admin/drains", cluster::startDrain);
+        admin.addRoute("admin", "POST", "/v1/admin/reembeddings", cluster::startReembedding);
         admin.addRoute("admin", "GET", "/v1/admin/operations/{operation_id}", cluster::getOperation);
         BackupApi backup = cluster.createBackupApi();
         admin.addRoute("admin", "GET", "/v1/admin/backup", backup::getBackup);

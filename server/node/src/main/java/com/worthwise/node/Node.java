@@ -4,7 +4,6 @@ import com.worthwise.backup.BackupService;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.SeedHistory;
-import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.GroupMembership;
@@ -73,8 +72,7 @@ public final class Node {
         stallMonitor = new LogStallMonitor(context);
         embedders = new NodeEmbedders(context);
         List<Role> roles = descriptor.getRolesList();
-        backup = new BackupService(
-                context, EmbedderSettings.describeModel(environment.getSettings()), objectStoreFactory);
+        backup = new BackupService(context, embedders.getModels(), objectStoreFactory);
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
@@ -103,7 +101,7 @@ public final class Node {
         }
         services.add(backup);
         gateway = roles.contains(Role.GATEWAY)
-                ? new GatewayService(context, directory, embedders.createQueryEmbedder(), administratorKey)
+                ? new GatewayService(context, directory, embedders.createQueryEmbedders(), administratorKey)
                 : null;
         if (gateway != null) {
             services.add(gateway);
@@ -138,7 +136,7 @@ public final class Node {
     public void start() {
         context.health().start();
         directory.start();
-        embedders.loadModelRecord();
+        embedders.loadModelRecords();
         services.forEach(RoleService::start);
         embedders.startChecks();
         eraser.start();

@@ -2,54 +2,85 @@ package com.worthwise.node;
 
 import com.worthwise.embedder.DataSkippingEmbedder;
 import com.worthwise.embedder.Embedder;
+import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.check.ModelCheckingEmbedder;
 import com.worthwise.embedder.check.ModelRegistry;
 import com.worthwise.embedder.check.TruncationCheckingEmbedder;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.vector.VectorStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** Wires the checked embedder clients of a node to its roles, and reports a model mismatch to the controller. */
+/** Wires the checked embedder clients of a node to its roles, and reports their settings and any model mismatch to the controller. */
 final class NodeEmbedders implements ControllerLink.Participant {
     private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeContext context;
-    private final ModelRegistry registry;
+    private final List<ModelRecord> models;
+    private final Map<String, ModelRegistry> registriesByEmbedder = new TreeMap<>();
     private final List<ModelCheckingEmbedder> embedders = new ArrayList<>();
 
     NodeEmbedders(NodeContext context) {
         this.context = context;
-        registry = new ModelRegistry(
-                context.environment(),
-                model -> context.controllerLink()
-                        .getController()
-                        .callLeader(ControlMethods.RESOLVE_MODEL, model, CONTROLLER_TIMEOUT, CONTROLLER_TIMEOUT));
+        models = EmbedderSettings.describeModels(context.environment().getSettings());
+        for (ModelRecord configured : models) {
+            registriesByEmbedder.put(
+                    configured.getEmbedder(),
+                    new ModelRegistry(
+                            context.environment(),
+                            configured.getEmbedder(),
+                            model -> context.controllerLink()
+                                    .getController()
+                                    .callLeader(
+                                            ControlMethods.RESOLVE_MODEL,
+                                            model,
+                                            CONTROLLER_TIMEOUT,
+                                            CONTROLLER_TIMEOUT)));
+        }
+    }
+
+    /** Returns the settings of each embedder. */
+    List<ModelRecord> getModels() {
+        return models;
     }
 
     VectorStoreFactory createVectorStore() {
-        ModelCheckingEmbedder embedder = ModelCheckingEmbedder.forDocuments(context.environment(), registry);
-        embedders.add(embedder);
-        VectorStoreFactory store =
-                new VectorStoreFactory(context, new DataSkippingEmbedder(new TruncationCheckingEmbedder(embedder)));
-        store.refuseTextQueriesWhile(embedder::findStoredMismatch);
-        embedder.setSampleSource(store.getSampleSource());
+        Map<String, ModelCheckingEmbedder> checkedEmbedders = new TreeMap<>();
+        SortedMap<String, Embedder> storeEmbedders = new TreeMap<>();
+        registriesByEmbedder.forEach((name, registry) -> {
+            ModelCheckingEmbedder embedder = ModelCheckingEmbedder.forDocuments(context.environment(), registry);
+            embedders.add(embedder);
+            checkedEmbedders.put(name, embedder);
+            storeEmbedders.put(name, new DataSkippingEmbedder(new TruncationCheckingEmbedder(embedder)));
+        });
+        VectorStoreFactory store = new VectorStoreFactory(context, storeEmbedders);
+        checkedEmbedders.forEach((name, embedder) -> {
+            store.getModel(name).refuseTextQueriesWhile(embedder::findStoredMismatch);
+            embedder.setSampleSource(store.getModel(name).getSampleSource());
+        });
         return store;
     }
 
-    Embedder createQueryEmbedder() {
-        ModelCheckingEmbedder embedder = ModelCheckingEmbedder.forQueries(context.environment(), registry);
-        embedders.add(embedder);
-        return new DataSkippingEmbedder(embedder);
+    Map<String, Embedder> createQueryEmbedders() {
+        Map<String, Embedder> queryEmbedders = new TreeMap<>();
+        registriesByEmbedder.forEach((name, registry) -> {
+            embedders.add(ModelCheckingEmbedder.forQueries(context.environment(), registry));
+            queryEmbedders.put(name, new DataSkippingEmbedder(embedders.getLast()));
+        });
+        return queryEmbedders;
     }
 
     /** Call it before the roles start, so that their first calls are checked. */
-    void loadModelRecord() {
-        registry.start();
+    void loadModelRecords() {
+        registriesByEmbedder.values().forEach(ModelRegistry::start);
     }
 
     /** Call it after the roles have started. */
@@ -60,6 +91,9 @@ final class NodeEmbedders implements ControllerLink.Participant {
 
     @Override
     public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+        if (!embedders.isEmpty()) {
+            heartbeat.addAllModels(models);
+        }
         for (ModelCheckingEmbedder embedder : embedders) {
             String cause = embedder.findMismatch();
             if (cause != null) {

@@ -53,6 +53,6 @@ public record NodeOptions(
                     "cannot advertise " + advertiseAddress + ": name an address that other nodes can reach");
         }
         failureDomain = failureDomain.isEmpty() ? host : failureDomain;
-        settings.validateAgainst(NodeSettings.ALL);
+        settings.validateAgainst(NodeSettings.listDeclarations(settings));
     }
 }

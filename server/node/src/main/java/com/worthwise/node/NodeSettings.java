@@ -10,6 +10,7 @@ import com.worthwise.log.LogSettings;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
 import com.worthwise.store.StoreSettings;
 import com.worthwise.vector.VectorSettings;
 import java.util.Comparator;
@@ -57,4 +58,19 @@ public final class NodeSettings {
             ControlSettings.HOT_WORKSPACE_WRITES_PER_SECOND);
 
     private NodeSettings() {}
+
+    /** Returns {@link #ALL}, and the settings of the named embedders that {@code settings} mention. */
+    public static List<Setting<?>> listDeclarations(Settings settings) {
+        return Stream.concat(ALL.stream(), EmbedderSettings.listNamedSettings(settings, EmbedderSettings.ALL).stream())
+                .toList();
+    }
+
+    /** Returns {@link #RELOADABLE}, and the key files of the named embedders of {@code startSettings}. */
+    static List<Setting<?>> listReloadable(Settings startSettings) {
+        return Stream.concat(
+                        RELOADABLE.stream(),
+                        EmbedderSettings.listNamedSettings(startSettings, List.of(EmbedderSettings.API_KEY_FILE))
+                                .stream())
+                .toList();
+    }
 }

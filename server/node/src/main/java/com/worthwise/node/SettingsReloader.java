@@ -14,7 +14,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -77,8 +79,13 @@ final class SettingsReloader {
         Settings updated = current;
         List<String> changedKeys = new ArrayList<>();
         List<String> ignoredKeys = new ArrayList<>();
-        for (Setting<?> setting : NodeSettings.ALL) {
-            if (!NodeSettings.RELOADABLE.contains(setting)) {
+        List<String> reloadableKeys = NodeSettings.listReloadable(startSettings).stream()
+                .map(Setting::key)
+                .toList();
+        Map<String, String> mentionedValues = new TreeMap<>(startSettings.values());
+        mentionedValues.putAll(configured.values());
+        for (Setting<?> setting : NodeSettings.listDeclarations(new Settings(mentionedValues))) {
+            if (!reloadableKeys.contains(setting.key())) {
                 // The environment's own settings differ from the configured ones by the memory plan.
                 if (!configured.get(setting).equals(startSettings.get(setting))) {
                     ignoredKeys.add(setting.key());

@@ -65,10 +65,10 @@ final class TrafficReporter implements ControllerLink.Participant {
                         .flatMap(name -> registry.find(name).tag("code", code.getCode()).counters().stream()))
                 .toList());
         queryInputs = new CounterWindow(registry.find("worthwise.embedder.inputs")
-                .tag("pool", "queries")
+                .tag("pool", pool -> pool.endsWith("queries"))
                 .counters());
         queryFailures = new CounterWindow(registry.find("worthwise.embedder.failures")
-                .tag("pool", "queries")
+                .tag("pool", pool -> pool.endsWith("queries"))
                 .counters());
     }
 

@@ -54,7 +54,10 @@ final class OutageRecovery {
     }
 
     boolean isThrottled() {
-        return phase == Phase.ASKING_PEERS || phase == Phase.PEER_SERVES;
+        // No search waits for a backfill replica, even if it has no peer that is ahead.
+        return phase == Phase.ASKING_PEERS
+                || phase == Phase.PEER_SERVES
+                || (phase == Phase.NO_PEER_SERVES && replica.getShard().getBackfill());
     }
 
     boolean isAfterOutage() {
@@ -118,7 +121,8 @@ final class OutageRecovery {
         ShardDescriptor source = replica.getSourceShard();
         boolean splitting = replica.isTransitionTarget()
                 && (source == null || !source.getRange().equals(replica.getRange()));
-        return splitting || replica.getShard().getOwnerReplicaId() == replica.getReplicaId();
+        return !replica.getShard().getBackfill()
+                && (splitting || replica.getShard().getOwnerReplicaId() == replica.getReplicaId());
     }
 
     /** Completes with an empty status if {@code peer} does not respond. */

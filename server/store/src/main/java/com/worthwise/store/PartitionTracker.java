@@ -1,6 +1,7 @@
 package com.worthwise.store;
 
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.LostVersions;
@@ -79,7 +80,7 @@ final class PartitionTracker {
                         .setEpoch(partition.getEpoch())
                         .setRange(partition.getRange())
                         .addAllMemberAddresses(route.getClient().getMemberAddresses()));
-        for (ShardDescriptor shard : partition.getShardsList()) {
+        for (ShardDescriptor shard : ShardTables.listAllShards(partition)) {
             if (hasReplica(shard, replicaId)) {
                 return manifest.setShard(shard).build();
             }
@@ -87,7 +88,7 @@ final class PartitionTracker {
         for (ShardTransition transition : partition.getTransitionsList()) {
             for (ShardDescriptor target : transition.getTargetsList()) {
                 if (hasReplica(target, replicaId)) {
-                    ShardDescriptor source = partition.getShardsList().stream()
+                    ShardDescriptor source = ShardTables.listAllShards(partition).stream()
                             .filter(shard -> shard.getShardId() == transition.getSourceShardId())
                             .findFirst()
                             .orElseThrow();

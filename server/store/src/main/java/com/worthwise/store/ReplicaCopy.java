@@ -101,7 +101,11 @@ final class ReplicaCopy {
 
     /** Without this, damage that the source has not noticed would reach both replicas of the shard. */
     private void verifyDatabase(String path) {
-        ReplicaDatabase copied = new ReplicaDatabase(context.environment().getDisk(), path, context.factory());
+        ReplicaDatabase copied = new ReplicaDatabase(
+                context.environment().getDisk(),
+                path,
+                context.factory(),
+                tracker.getManifest().getShard().getEmbedder());
         try (Database files = copied.getDatabase()) {
             files.verifyChecksums();
             if (!copied.getCheckpoint().getCopyFinished()) {

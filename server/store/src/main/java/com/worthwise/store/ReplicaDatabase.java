@@ -28,13 +28,13 @@ final class ReplicaDatabase {
     record View(Database.Snapshot rows, ReplicaCheckpoint checkpoint) {}
 
     /** Opens or creates the database at {@code path}. */
-    ReplicaDatabase(Disk disk, String path, StoreFactory factory) {
+    ReplicaDatabase(Disk disk, String path, StoreFactory factory, String embedder) {
         rangeTables = Stream.concat(Stream.of(factory.getDocumentTable()), factory.getDetailTables().stream())
                 .toList();
         allTables = Stream.of(rangeTables, factory.getLocalTables(), List.of(CHECKPOINT_TABLE))
                 .flatMap(List::stream)
                 .toList();
-        database = factory.openDatabase(disk, path, allTables);
+        database = factory.openDatabase(disk, path, allTables, embedder);
         try {
             checkpoint = readCheckpoint(database);
         } catch (DiskException e) {

@@ -53,9 +53,9 @@ final class ReplicaFiles {
         disk.writeRecord(getManifestPath(manifest.getReplicaId()), manifest.toByteArray());
     }
 
-    ReplicaDatabase openDatabase(long replicaId, StoreFactory factory) {
+    ReplicaDatabase openDatabase(long replicaId, StoreFactory factory, String embedder) {
         disk.deletePath(getCorruptPath(replicaId));
-        return new ReplicaDatabase(disk, getDatabasePath(replicaId), factory);
+        return new ReplicaDatabase(disk, getDatabasePath(replicaId), factory, embedder);
     }
 
     /** Removes the closed database with one rename, so that a crash cannot leave a part of it. */

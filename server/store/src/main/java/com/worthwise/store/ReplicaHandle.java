@@ -60,6 +60,11 @@ public interface ReplicaHandle {
     /** Returns true if the shard table, as confirmed since the replica was opened, names it as its shard's owner, and it has caught up, or is being rebuilt from a log replica that was current then. */
     boolean isOwner();
 
+    /** Returns true if reads of any replica on this node have just been delayed, so that background work should yield. */
+    default boolean areNodeReadsSlow() {
+        return false;
+    }
+
     /** Evaluates {@link ReadOperation#reflectsVersion} of the waiting reads again. Call it on the loop. */
     void recheckWaitingReads();
 

@@ -1,6 +1,7 @@
 package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.copy.FileImport;
@@ -84,7 +85,8 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             return replica != null
                     && (replica.getState() == State.SERVING
                             || replica.getState() == State.RETIRED
-                            || replica.isTransitionTarget());
+                            || replica.isTransitionTarget()
+                            || replica.getShard().getBackfill());
         }
     }
 
@@ -236,7 +238,7 @@ final class ReplicaRegistry implements StoreReplica.Listener {
         }
     }
 
-    /** Deletes a replica of a role that the node lacks, once its partition no longer lists it. */
+    /** Deletes a replica of a role or an embedder that the node lacks, once its partition no longer lists it. */
     private void deleteWhenReplaced(ReplicaManifest manifest) {
         deleteIfReplaced(manifest, () -> deleteWhenReplaced(manifest));
     }
@@ -323,8 +325,17 @@ final class ReplicaRegistry implements StoreReplica.Listener {
             return;
         }
         StoreContext context = getContext(manifest);
+        String embedder = manifest.getShard().getEmbedder();
+        if (!context.factory().supportsEmbedder(embedder)) {
+            LOGGER.error(
+                    "keeping a replica closed, because the node lacks its embedder: replicaId={} missingSetting={}",
+                    manifest.getReplicaId(),
+                    EmbedderNames.formatKey(embedder, "document_url"));
+            deleteWhenReplaced(manifest);
+            return;
+        }
         try {
-            ReplicaDatabase database = files.openDatabase(manifest.getReplicaId(), context.factory());
+            ReplicaDatabase database = files.openDatabase(manifest.getReplicaId(), context.factory(), embedder);
             StoreReplica replica = new StoreReplica(context, files, manifest, database, this);
             entries.put(manifest.getReplicaId(), new Entry(manifest, replica));
             replica.start();

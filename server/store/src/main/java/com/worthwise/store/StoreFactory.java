@@ -35,6 +35,16 @@ public interface StoreFactory {
         return List.of();
     }
 
+    /** Returns false if the node's settings lack {@code embedder}, which a shard names. Its replicas then stay closed. */
+    default boolean supportsEmbedder(String embedder) {
+        return true;
+    }
+
+    /** Opens or creates the database of a replica whose shard names {@code embedder}. */
+    default Database openDatabase(Disk disk, String path, List<Table> tables, String embedder) {
+        return openDatabase(disk, path, tables);
+    }
+
     /** Opens or creates the database of a replica, with {@code tables} in the current format. */
     default Database openDatabase(Disk disk, String path, List<Table> tables) {
         return getRowFormat().openDatabase(disk, path, tables);

@@ -123,8 +123,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     static StoreReplicaStatus describeClosedReplica(ReplicaManifest manifest) {
-        return StoreReplicaStatus.newBuilder()
-                .setReplicaId(manifest.getReplicaId())
+        StoreReplicaStatus.Builder status = StoreReplicaStatus.newBuilder();
+        if (manifest.getShard().getStore() == Role.VECTOR) {
+            status.setEmbedder(manifest.getShard().getEmbedder());
+        }
+        return status.setReplicaId(manifest.getReplicaId())
                 .setPartitionId(manifest.getLocation().getPartitionId())
                 .setShardId(manifest.getShard().getShardId())
                 .setState(State.CATCHING_UP)
@@ -342,6 +345,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     @Override
+    public boolean areNodeReadsSlow() {
+        return context.resources().copyBudget().isCongested();
+    }
+
+    @Override
     public void recheckWaitingReads() {
         waitingReads.resumeReads();
     }
@@ -488,7 +496,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 && current.getPendingCount() == 0
                 && current.getLagMillis() == 0);
         Store openStore = store;
-        if (state == State.SERVING && openStore != null) {
+        if (state == State.SERVING && openStore != null && !getShard().getBackfill()) {
             backlogReporter.reportBacklog(openStore);
         }
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds stored chunks for a check of the embedder's model, on this node or on the other vector nodes. Thread-safe. */
 final class ModelSamples implements StoredSample.Source {
-    private static final RpcMethod<ReadSamplesRequest, ReadSamplesResponse> READ_SAMPLES =
+    static final RpcMethod<ReadSamplesRequest, ReadSamplesResponse> READ_SAMPLES =
             new RpcMethod<>(505, "read_samples", ReadSamplesRequest.parser(), ReadSamplesResponse.parser());
 
     private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(1);
@@ -44,12 +44,8 @@ final class ModelSamples implements StoredSample.Source {
         environment = context.node().environment();
     }
 
-    void registerHandler(ReadAdmission readAdmission) {
-        admission = readAdmission;
-        environment.getTransport().registerHandler(READ_SAMPLES, request -> {
-            context.model().requireSameModel(request.getModelIdentity());
-            return sampleReplicas();
-        });
+    void setAdmission(ReadAdmission admission) {
+        this.admission = admission;
     }
 
     @Override
@@ -73,10 +69,10 @@ final class ModelSamples implements StoredSample.Source {
                         : CompletableFuture.completedFuture(samples));
     }
 
-    /** Reads the open replicas in random order, until one has vectors. */
-    private CompletableFuture<ReadSamplesResponse> sampleReplicas() {
+    /** Reads the open replicas of the model in random order, until one has vectors. */
+    CompletableFuture<ReadSamplesResponse> sampleReplicas() {
         long seed = environment.getClock().getMonotonicNanos();
-        List<Long> replicaIds = openStores.listReplicaIds();
+        List<Long> replicaIds = openStores.listReplicaIds(context.model());
         Collections.shuffle(replicaIds, new SplittableRandom(seed));
         CompletableFuture<ReadSamplesResponse> result =
                 CompletableFuture.completedFuture(ReadSamplesResponse.getDefaultInstance());
@@ -110,7 +106,7 @@ final class ModelSamples implements StoredSample.Source {
                 .thenApply(responses -> selectSamples(status, responses));
     }
 
-    /** Returns no sample only if a replica of each vector shard in {@code status} has answered that it has none. */
+    /** Returns no sample only if a replica of each of the model's shards in {@code status} has answered that it has none. */
     private List<StoredSample> selectSamples(ClusterStatus status, List<ReadSamplesResponse> responses) {
         Set<Long> emptyShardIds = new HashSet<>();
         for (ReadSamplesResponse response : responses) {
@@ -120,7 +116,9 @@ final class ModelSamples implements StoredSample.Source {
             emptyShardIds.addAll(response.getEmptyShardIdsList());
         }
         for (ClusterStatus.Shard shard : status.getShardsList()) {
-            if (shard.getStore() == Role.VECTOR && !emptyShardIds.contains(shard.getShardId())) {
+            if (shard.getStore() == Role.VECTOR
+                    && shard.getEmbedder().equals(context.model().embedder())
+                    && !emptyShardIds.contains(shard.getShardId())) {
                 throw new RpcException(
                         RpcStatus.UNAVAILABLE,
                         "no model is recorded yet, and no replica of vector shardId=" + shard.getShardId()

@@ -3,10 +3,11 @@ package com.worthwise.vector;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.vector.backup.VectorBackupContext;
+import com.worthwise.vector.rows.ModelIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The open vector replicas of a node, which share its memory for pending chunks equally. Thread-safe. */
@@ -31,9 +32,11 @@ final class OpenStores {
         storesByReplicaId.remove(replicaId, store);
     }
 
-    /** Returns the IDs in ascending order, in a new list. */
-    List<Long> listReplicaIds() {
-        return new ArrayList<>(new TreeSet<>(storesByReplicaId.keySet()));
+    /** Returns the IDs of the replicas of {@code model} in ascending order, in a new list. */
+    List<Long> listReplicaIds(ModelIdentity model) {
+        Map<Long, VectorStore> stores = new TreeMap<>(storesByReplicaId);
+        stores.values().removeIf(store -> !store.getModel().embedding.model().equals(model));
+        return new ArrayList<>(stores.keySet());
     }
 
     /** Returns the store of {@code replicaId}, or throws UNAVAILABLE. */

@@ -64,6 +64,7 @@ final class VectorStore implements Store, VectorSink {
 
     private final Map<ByteString, Integer> uncheckedSampleCounts = new HashMap<>();
     private final ReplicaHandle replica;
+    private final VectorModel model;
     private final EmbeddingContext embedding;
     private final SearchContext search;
     private final OpenStores openStores;
@@ -85,14 +86,11 @@ final class VectorStore implements Store, VectorSink {
     private long readinessVersion = -1;
 
     VectorStore(
-            ReplicaHandle replica,
-            EmbeddingContext embedding,
-            SearchContext search,
-            OpenStores openStores,
-            PullServer.ReadExecutor pullReadExecutor) {
+            ReplicaHandle replica, VectorModel model, OpenStores openStores, PullServer.ReadExecutor pullReadExecutor) {
         this.replica = replica;
-        this.embedding = embedding;
-        this.search = search;
+        this.model = model;
+        embedding = model.embedding;
+        search = model.search;
         this.openStores = openStores;
         backup = new VectorBackup(
                 replica, embedding.node().environment(), embedding.model().description(), openStores.backupContext);
@@ -109,6 +107,10 @@ final class VectorStore implements Store, VectorSink {
         retryQueue.recoverState();
         pendingSet.recoverState();
         indexes.loadLargeWorkspaces();
+    }
+
+    VectorModel getModel() {
+        return model;
     }
 
     ChunkSampler createSampler() {
@@ -274,6 +276,15 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public void addToStatus(StoreReplicaStatus.Builder status) {
+        if (replica.getShard().getBackfill()) {
+            status.setRejectedCount(retryQueue.sumRejectedCounts())
+                    .setLoadingIndexes(!indexes.areLargeWorkspacesLoaded());
+            if (replica.areNodeReadsSlow()) {
+                embedding.backfillSignals().recordCongestion();
+            }
+        } else if (status.getState() == StoreReplicaStatus.State.SERVING) {
+            embedding.backfillSignals().recordLag(status.getLagMillis());
+        }
         status.setPostingsProgress(indexes.getLoadProgress()).setIndexBytes(indexes.getRequiredBytes());
     }
 

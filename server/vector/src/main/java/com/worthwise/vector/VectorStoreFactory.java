@@ -3,11 +3,11 @@ package com.worthwise.vector;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.embedder.check.StoredSample;
 import com.worthwise.extent.SectionCache;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
@@ -15,6 +15,7 @@ import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
@@ -44,6 +45,8 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.Store;
 import com.worthwise.store.StoreFactory;
 import com.worthwise.vector.backup.VectorBackupContext;
+import com.worthwise.vector.embedding.BackfillGate;
+import com.worthwise.vector.embedding.BackfillSignals;
 import com.worthwise.vector.embedding.EmbeddingContext;
 import com.worthwise.vector.embedding.EmbeddingScheduler;
 import com.worthwise.vector.embedding.PullBatcher;
@@ -53,6 +56,8 @@ import com.worthwise.vector.extent.ExtentDatabase;
 import com.worthwise.vector.extent.ExtentMigration;
 import com.worthwise.vector.message.PullVectorsRequest;
 import com.worthwise.vector.message.PullVectorsResponse;
+import com.worthwise.vector.message.ReadSamplesRequest;
+import com.worthwise.vector.message.ReadSamplesResponse;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.ModelIdentity;
 import com.worthwise.vector.rows.VectorTables;
@@ -63,12 +68,14 @@ import com.worthwise.vector.search.SearchContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The vector store of one node. Its replicas share one embedding scheduler and one index cache. Thread-safe. */
+/** The vector store of one node. Its replicas share one index cache, and those of one embedder a {@link VectorModel}. Thread-safe. */
 public final class VectorStoreFactory implements StoreFactory {
     private static final double INDEX_REBUILD_CORE_SHARE = 0.125;
 
@@ -88,31 +95,18 @@ public final class VectorStoreFactory implements StoreFactory {
     private static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     private final NodeEnvironment environment;
-    private final String modelName;
-    private final EmbeddingContext embedding;
-    private final SearchContext search;
+    private final Map<String, VectorModel> modelsByEmbedder = new TreeMap<>();
+    private final PullBatcher pullBatcher;
     private final ExtentContext extents;
     private final OpenStores openStores;
-    private final ModelSamples samples;
     private volatile @Nullable ReadAdmission admission;
-    private volatile Supplier<@Nullable String> modelMismatch = () -> null;
 
-    public VectorStoreFactory(NodeContext context, Embedder embedder) {
+    /** {@code embedders} has at least one entry. Its keys are the names that shards have. */
+    public VectorStoreFactory(NodeContext context, SortedMap<String, Embedder> embedders) {
         environment = context.environment();
-        modelName = embedder.getModel();
         Settings settings = environment.getSettings();
         VectorMetrics metrics = new VectorMetrics(environment.getMeterRegistry());
-        VectorCodec codec = new VectorCodec(embedder.getDimensions());
-        int maxCallCount = settings.get(VectorSettings.MAX_CONCURRENT_EMBEDDER_CALLS);
-        embedding = new EmbeddingContext(
-                context,
-                new EmbeddingScheduler(embedder, codec, environment, maxCallCount, metrics),
-                new PullBatcher(environment, settings.get(VectorSettings.OWNER_TIMEOUT)),
-                codec,
-                ModelIdentity.describeModel(modelName, codec),
-                settings.get(VectorSettings.OWNER_TIMEOUT),
-                settings.get(VectorSettings.COALESCING_INTERVAL),
-                metrics);
+        VectorCodec codec = new VectorCodec(embedders.firstEntry().getValue().getDimensions());
         MemoryPlan plan = environment.getMemoryPlan();
         // The settings of the environment have the planned heap bytes in place of the default 0.
         long cacheBytes = plan.settings().get(VectorSettings.INDEX_CACHE_SIZE);
@@ -126,7 +120,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 codeCacheBytes,
                 cacheBytes > 0 ? cacheBytes : Long.MAX_VALUE,
                 metrics);
-        search = new SearchContext(
+        SearchContext search = new SearchContext(
                 codec,
                 cache,
                 settings.get(VectorSettings.CACHE_THRESHOLD),
@@ -155,23 +149,69 @@ public final class VectorStoreFactory implements StoreFactory {
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);
         governor.addListener(extents::evictExcessSections);
-        VectorCapacity capacity = VectorCapacity.newBuilder()
-                .setIndexBytes(cache.getCapacityBytes())
-                .setChunkBytes(FIXED_CHUNK_BYTES + Math.ceilDiv(codec.getDimensions(), Long.SIZE) * Long.SIZE)
-                .build();
+        openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
+        pullBatcher = new PullBatcher(environment, settings.get(VectorSettings.OWNER_TIMEOUT));
+        BackfillSignals signals =
+                new BackfillSignals(environment.getClock(), settings.get(VectorSettings.COALESCING_INTERVAL));
+        embedders.forEach((name, embedder) -> {
+            EmbeddingContext embedding = createEmbeddingContext(context, name, embedder, signals, metrics);
+            modelsByEmbedder.put(
+                    name,
+                    new VectorModel(
+                            embedder.getModel(),
+                            embedding,
+                            search.withCodec(embedding.codec()),
+                            new ExtentContext(extents, embedding.codec(), search.cacheThreshold()),
+                            openStores));
+        });
+        VectorCapacity capacity = describeCapacity(cache.getCapacityBytes(), embedders);
         context.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
                 heartbeat.setVectorCapacity(capacity);
             }
+
+            @Override
+            public void handleHeartbeatResponse(HeartbeatResponse response) {
+                signals.setRateLimit(response.getBackfillChunksPerSecond());
+            }
         });
-        openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
-        samples = new ModelSamples(embedding, openStores);
+    }
+
+    private EmbeddingContext createEmbeddingContext(
+            NodeContext context, String name, Embedder embedder, BackfillSignals signals, VectorMetrics metrics) {
+        Settings settings = environment.getSettings();
+        VectorCodec codec = new VectorCodec(embedder.getDimensions());
+        EmbeddingScheduler scheduler = new EmbeddingScheduler(
+                embedder, codec, environment, settings.get(VectorSettings.MAX_CONCURRENT_EMBEDDER_CALLS), metrics);
+        return new EmbeddingContext(
+                context,
+                scheduler,
+                new BackfillGate(scheduler, embedder.getMaxBatchInputs(), signals, environment),
+                signals,
+                pullBatcher,
+                codec,
+                ModelIdentity.describeModel(name, embedder.getModel(), codec),
+                settings.get(VectorSettings.OWNER_TIMEOUT),
+                settings.get(VectorSettings.COALESCING_INTERVAL),
+                metrics);
+    }
+
+    private static VectorCapacity describeCapacity(long indexBytes, Map<String, Embedder> embedders) {
+        VectorCapacity.Builder capacity = VectorCapacity.newBuilder().setIndexBytes(indexBytes);
+        embedders.forEach((name, embedder) -> {
+            int chunkBytes = FIXED_CHUNK_BYTES + Math.ceilDiv(embedder.getDimensions(), Long.SIZE) * Long.SIZE;
+            capacity.putChunkBytesByEmbedder(name, chunkBytes)
+                    .setChunkBytes(Math.max(chunkBytes, capacity.getChunkBytes()));
+        });
+        return capacity.build();
     }
 
     /** Switches this process to the SIMD kernels once they are compiled. It blocks for seconds, and needs a real clock. */
     public static void selectKernels(NodeEnvironment environment, Runnable pause) {
-        VectorCodec codec = new VectorCodec(environment.getSettings().get(EmbedderSettings.DIMENSIONS));
+        VectorCodec codec = new VectorCodec(EmbedderSettings.describeModels(environment.getSettings())
+                .getFirst()
+                .getDimensions());
         List<String> names = KernelSelection.selectKernels(codec, environment.getClock()::getMonotonicNanos, pause);
         LoggerFactory.getLogger(VectorStoreFactory.class).info("vector kernels selected: simdKernels={}", names);
     }
@@ -183,14 +223,30 @@ public final class VectorStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
+        return createRowFormat(
+                modelsByEmbedder.values().iterator().next().search.codec());
+    }
+
+    private static RowFormat createRowFormat(VectorCodec codec) {
         return new RowFormat(
                 StoredFormat.VECTOR_ROWS,
-                Map.of(1, new ExtentMigration(search.codec(), MIGRATION_BATCH_BYTES), 2, RowMigration.COMPATIBLE));
+                Map.of(1, new ExtentMigration(codec, MIGRATION_BATCH_BYTES), 2, RowMigration.COMPATIBLE));
+    }
+
+    @Override
+    public boolean supportsEmbedder(String embedder) {
+        return modelsByEmbedder.containsKey(embedder);
     }
 
     @Override
     public Database openDatabase(Disk disk, String path, List<Table> tables) {
-        return new ExtentDatabase(extents, getRowFormat(), path, tables);
+        return openDatabase(disk, path, tables, EmbedderNames.DEFAULT);
+    }
+
+    @Override
+    public Database openDatabase(Disk disk, String path, List<Table> tables, String embedder) {
+        VectorModel model = getModel(embedder);
+        return new ExtentDatabase(model.extents, createRowFormat(model.search.codec()), path, tables);
     }
 
     @Override
@@ -216,7 +272,8 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public void registerHandlers(Transport transport, ReadAdmission admission) {
         this.admission = admission;
-        samples.registerHandler(admission);
+        modelsByEmbedder.values().forEach(model -> model.samples.setAdmission(admission));
+        transport.registerHandler(ModelSamples.READ_SAMPLES, this::readSamples);
         transport.registerHandler(
                 PeerIndexes.GET_CODEBOOK,
                 request -> admission.submitPeerRead(
@@ -238,8 +295,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 request -> admission.submitRead(
                         VectorStore.class, request.getTarget(), new EmbeddingStateRead(request.getDocumentKey())));
         transport.registerHandler(PullServer.PULL_VECTORS, this::handlePull);
-        transport.registerHandler(
-                PullBatcher.PULL_BATCH, batch -> embedding.pullBatcher().handleBatch(batch, this::handlePull));
+        transport.registerHandler(PullBatcher.PULL_BATCH, batch -> pullBatcher.handleBatch(batch, this::handlePull));
     }
 
     /** Returns the cache that the node's keyword postings share. */
@@ -263,18 +319,22 @@ public final class VectorStoreFactory implements StoreFactory {
     @Override
     public Store openStore(ReplicaHandle replica) {
         long replicaId = replica.getReplicaId();
+        String embedder = replica.getShard().getEmbedder();
+        VectorModel model = getModel(embedder);
+        EmbeddingContext embedding = model.embedding;
         String storedModel = embedding.model().findConflictingModel(replica.getDatabase());
         if (storedModel != null) {
             environment.halt(
                     "vector replicaId=" + replicaId + " holds vectors of " + storedModel + ", but this node has "
-                            + embedding.model().description() + "; restore embedder.model and embedder.dimensions",
+                            + embedding.model().description() + "; restore "
+                            + EmbedderNames.formatKey(embedder, "model") + " and "
+                            + EmbedderNames.formatKey(embedder, "dimensions"),
                     null);
         }
         embedding.model().recordModel(replica.getDatabase());
         VectorStore store = new VectorStore(
                 replica,
-                embedding,
-                search,
+                model,
                 openStores,
                 read -> Objects.requireNonNull(admission)
                         .submitPeerRead(VectorStore.class, replicaId, _ -> read.get()));
@@ -288,35 +348,26 @@ public final class VectorStoreFactory implements StoreFactory {
         return store;
     }
 
-    /** Refuses the vectors of text queries while {@code cause} returns a description of a model mismatch. */
-    public void refuseTextQueriesWhile(Supplier<@Nullable String> cause) {
-        modelMismatch = cause;
+    /** Returns the model of {@code embedder}, which must be among those of the constructor. */
+    public VectorModel getModel(String embedder) {
+        return Objects.requireNonNull(modelsByEmbedder.get(embedder), embedder);
     }
 
-    public StoredSample.Source getSampleSource() {
-        return samples;
-    }
-
-    private void validateSearch(SearchVectorsRequest request) {
-        // Only a query that a gateway has embedded names a model.
-        String mismatch = request.getModel().isEmpty() ? null : modelMismatch.get();
-        if (mismatch != null) {
-            throw new RpcException(RpcStatus.REJECTED, mismatch);
+    private CompletableFuture<ReadSamplesResponse> readSamples(ReadSamplesRequest request) {
+        for (VectorModel model : modelsByEmbedder.values()) {
+            if (model.embedding.model().description().equals(request.getModelIdentity())) {
+                return model.samples.sampleReplicas();
+            }
         }
+        throw new RpcException(RpcStatus.REJECTED, "the peer has no embedder with " + request.getModelIdentity());
+    }
+
+    private static void validateSearch(SearchVectorsRequest request) {
         int candidateCount = request.getCandidateCount();
         if (candidateCount < 0 || candidateCount > MAX_CANDIDATE_COUNT) {
             throw new RpcException(
                     RpcStatus.REJECTED,
                     "candidateCount=" + Integer.toUnsignedString(candidateCount) + " exceeds " + MAX_CANDIDATE_COUNT);
-        }
-        int queryBytes = request.getQueryVector().size();
-        boolean otherModel =
-                !request.getModel().isEmpty() && !request.getModel().equals(modelName);
-        if (candidateCount > 0 && (otherModel || queryBytes != search.codec().getDimensions() * Float.BYTES)) {
-            throw new RpcException(
-                    RpcStatus.REJECTED,
-                    "the query has model=" + request.getModel() + " dimensions=" + queryBytes / Float.BYTES
-                            + ", but the vectors have " + embedding.model().description());
         }
     }
 
@@ -366,6 +417,7 @@ public final class VectorStoreFactory implements StoreFactory {
 
         @Override
         public Supplier<SearchVectorsResponse> startRead(VectorStore store, Freshness freshness) {
+            store.getModel().validateQuery(request);
             long waitMillis = Integer.toUnsignedLong(request.getTarget().getMaxWaitMillis());
             long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
             long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : arrivalMillis + waitMillis + timeoutMillis;

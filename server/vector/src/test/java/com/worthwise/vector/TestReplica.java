@@ -2,6 +2,7 @@ package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -30,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -62,7 +64,7 @@ final class TestReplica implements ReadAdmission {
         this.log = log;
         NodeContext context = NodeContext.createContext(
                 node, NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(), List.of(FakeLog.ADDRESS));
-        factory = new VectorStoreFactory(context, embedder);
+        factory = new VectorStoreFactory(context, new TreeMap<>(Map.of(EmbedderNames.DEFAULT, embedder)));
         factory.registerHandlers(node.getTransport(), this);
         database = factory.openDatabase(
                 node.getDisk(),

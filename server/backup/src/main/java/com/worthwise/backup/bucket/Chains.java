@@ -47,6 +47,13 @@ public final class Chains {
                 .toList();
     }
 
+    /** Returns those of the vector {@code chains} that hold vectors of {@code embedder}. */
+    public static List<ObjectChain> selectEmbedder(List<ObjectChain> chains, String embedder) {
+        return chains.stream()
+                .filter(chain -> chain.getEmbedder().equals(embedder))
+                .toList();
+    }
+
     /** Returns the fences inside the range of {@code chain}, which a split can have reduced. */
     public static List<RestoreState.WorkspaceFence> listFences(ObjectChain chain) {
         return chain.getFencesList().stream()

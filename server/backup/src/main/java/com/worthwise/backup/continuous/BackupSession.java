@@ -7,7 +7,9 @@ import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.GetPartitionRequest;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -123,17 +126,15 @@ final class BackupSession {
                 .thenCompose(_ -> !Chains.coversAllKeys(partitions.listChains())
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : writeControllerLists()
-                                .thenCompose(lists -> context.callController(
-                                                tasks, ControlMethods.RESOLVE_MODEL, context.getModel())
-                                        .thenCompose(model -> {
-                                            Offer offer = new Offer(
-                                                    createManifest(lists, model, handOver),
-                                                    Math.min(
-                                                            partitions.getCompleteRoundNumber(),
-                                                            vectors.getCompleteRoundNumber()));
-                                            return bucket.offerManifest(offer.manifest())
-                                                    .thenApply(_ -> Optional.of(offer));
-                                        })));
+                                .thenCompose(lists -> resolveModels().thenCompose(models -> {
+                                    Offer offer = new Offer(
+                                            createManifest(lists, models, handOver),
+                                            Math.min(
+                                                    partitions.getCompleteRoundNumber(),
+                                                    vectors.getCompleteRoundNumber()));
+                                    return bucket.offerManifest(offer.manifest())
+                                            .thenApply(_ -> Optional.of(offer));
+                                })));
     }
 
     private CompletableFuture<Boolean> exportPartition(PartitionRoute route, long roundNumber, long startMillis) {
@@ -202,6 +203,19 @@ final class BackupSession {
                         !currentIds.contains(entry.getKey()) && entry.getValue().tryClose());
     }
 
+    /** Returns the record of the embedder {@code default}, followed by those of the other embedders that have or can get a chain. */
+    private CompletableFuture<List<ModelRecord>> resolveModels() {
+        Set<String> embedders = new TreeSet<>(Set.of(EmbedderNames.DEFAULT));
+        vectors.listChains().forEach(chain -> embedders.add(chain.getEmbedder()));
+        context.getNode().router().listRoutes().stream()
+                .flatMap(route -> Stream.ofNullable(route.getDescriptor()))
+                .forEach(partition -> embedders.add(ShardTables.getEmbedder(partition)));
+        return Futures.collectResults(embedders.stream()
+                .map(embedder ->
+                        context.callController(tasks, ControlMethods.RESOLVE_MODEL, context.getModel(embedder)))
+                .toList());
+    }
+
     /** Returns a manifest that has only the API keys and the limits of workspaces. */
     private CompletableFuture<BackupManifest.Builder> writeControllerLists() {
         BackupManifest.Builder manifest = BackupManifest.newBuilder();
@@ -229,7 +243,7 @@ final class BackupSession {
                 });
     }
 
-    private BackupManifest createManifest(BackupManifest.Builder lists, ModelRecord model, HandOver handOver) {
+    private BackupManifest createManifest(BackupManifest.Builder lists, List<ModelRecord> models, HandOver handOver) {
         BackupManifest.Builder manifest = lists.setSequence(newest.getSequence() + 1)
                 .setWriterId(writerId)
                 .setTimeline(timeline)
@@ -237,7 +251,8 @@ final class BackupSession {
                         Math.max(newest.getTimeMillis() + 1, context.getClock().getWallClockMillis()))
                 .addAllPartitions(partitions.listChains())
                 .addAllVectors(vectors.listChains())
-                .setModel(model)
+                .setModel(models.getFirst())
+                .addAllNamedModels(models.subList(1, models.size()))
                 .setMinPendingSequence(streamsById.values().stream()
                         .mapToLong(ExportStream::getMinPendingSequence)
                         .reduce(newest.getSequence(), Math::min))

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
@@ -21,6 +22,7 @@ import io.micrometer.core.instrument.Counter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,16 +41,16 @@ public final class BackupContext {
 
     private final NodeContext node;
     private final BackupSettings settings;
-    private final ModelRecord model;
+    private final List<ModelRecord> models;
     private final Function<URI, ObjectStore> storeFactory;
     private final Map<URI, ObjectStore> storesByUrl = new HashMap<>();
     private final Counter uploadedBytes;
     private @Nullable Executor executor;
 
-    /** {@code model} describes the node's embedder settings. */
-    public BackupContext(NodeContext node, ModelRecord model, Function<URI, ObjectStore> storeFactory) {
+    /** {@code models} describes the node's embedder settings. */
+    public BackupContext(NodeContext node, List<ModelRecord> models, Function<URI, ObjectStore> storeFactory) {
         this.node = node;
-        this.model = model;
+        this.models = models;
         this.storeFactory = storeFactory;
         settings = BackupSettings.readSettings(node.environment().getSettings());
         uploadedBytes = Counter.builder("worthwise.backup.uploaded")
@@ -65,22 +67,32 @@ public final class BackupContext {
         return settings;
     }
 
-    public ModelRecord getModel() {
-        return model;
+    /** Returns the node's settings of {@code embedder}, or a record with only that name if it has none. */
+    public ModelRecord getModel(String embedder) {
+        return findModel(models, embedder);
     }
 
-    /** Throws REJECTED unless the vectors of {@code manifest} are of this node's model. */
-    public void requireSameModel(BackupManifest manifest) {
-        String saved = describeModel(manifest.getModel());
-        if (!saved.equals(describeModel(model))) {
-            throw Tasks.createRejection("the backup has vectors of " + saved + ", but this cluster has "
-                    + describeModel(model) + ". Change those settings, or embed every chunk again with --skip-vectors");
+    /** Returns the record of {@code embedder} in {@code manifest}. */
+    public static ModelRecord getSavedModel(BackupManifest manifest, String embedder) {
+        return embedder.isEmpty() ? manifest.getModel() : findModel(manifest.getNamedModelsList(), embedder);
+    }
+
+    /** Throws REJECTED unless {@code embedder} is the same model in {@code manifest} and on this node. */
+    public void requireSameModel(BackupManifest manifest, String embedder) {
+        String saved = EmbedderNames.describeIdentity(getSavedModel(manifest, embedder));
+        ModelRecord model = getModel(embedder);
+        String configured = model.getDimensions() == 0 ? "no such embedder" : EmbedderNames.describeIdentity(model);
+        if (!saved.equals(configured)) {
+            throw Tasks.createRejection("the backup has vectors of " + saved + ", but this cluster has " + configured
+                    + ". Change those settings, or embed every chunk again with --skip-vectors");
         }
     }
 
-    private static String describeModel(ModelRecord model) {
-        return "embedder.model=" + model.getModel() + " embedder.dimensions=" + model.getDimensions()
-                + " embedder.document_prefix=\"" + model.getDocumentPrefix() + "\"";
+    private static ModelRecord findModel(List<ModelRecord> models, String embedder) {
+        return models.stream()
+                .filter(model -> model.getEmbedder().equals(embedder))
+                .findFirst()
+                .orElseGet(() -> ModelRecord.newBuilder().setEmbedder(embedder).build());
     }
 
     public BackgroundBudget getBackgroundBudget() {

@@ -10,6 +10,7 @@ import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -26,7 +27,8 @@ public record VectorRebuild(BackupContext context, Bucket bucket, Permits permit
     /** An unreachable bucket delays the rebuild by this much. */
     private static final Duration MANIFEST_TIMEOUT = Duration.ofSeconds(10);
 
-    public CompletableFuture<Boolean> loadVectors(BackupReplica replica, KeyRange range) {
+    public CompletableFuture<Boolean> loadVectors(BackupReplica replica, ShardDescriptor shard) {
+        KeyRange range = shard.getRange();
         Tasks tasks = bucket.tasks();
         return tasks.<BackupManifest>runStep(() -> Futures.failAfterTimeout(
                         bucket.readNewestManifest(),
@@ -40,12 +42,12 @@ public record VectorRebuild(BackupContext context, Bucket bucket, Permits permit
                                 Timelines.areRelated(
                                                 manifest.getTimeline(),
                                                 context.getNode().timeline().getBucketTimeline())
-                                        ? manifest.getVectorsList()
+                                        ? Chains.selectEmbedder(manifest.getVectorsList(), shard.getEmbedder())
                                         : List.of(),
                                 range),
                         1,
                         chain -> {
-                            context.requireSameModel(manifest);
+                            context.requireSameModel(manifest, shard.getEmbedder());
                             return permits.runWithPermit(
                                     tasks,
                                     () -> ReadJobs.loadChain(

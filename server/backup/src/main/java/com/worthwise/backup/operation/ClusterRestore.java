@@ -76,16 +76,19 @@ final class ClusterRestore {
                         cluster.waitForStores(KeyRanges.ALL_KEYS, cluster.startPhase("building the stores", 0.6, 1)))
                 .thenCompose(_ -> VectorRestore.unloadVectors(cluster, bucket, KeyRanges.ALL_KEYS))
                 .thenCompose(_ -> findRevivedWorkspaces())
-                .thenApply(_ ->
-                        (finishedEarlier ? "the cluster had already been restored to " : "restored the cluster to ")
-                                + Instant.ofEpochMilli(point.getTimeMillis())
-                                + ", with every write that was acknowledged before "
-                                + createLoader().getCompleteTime()
-                                + (revivedWorkspaceIds.isEmpty()
-                                        ? ""
-                                        : ". It revives these workspaces, which were deleted later: "
-                                                + String.join(", ", revivedWorkspaceIds))
-                                + revivalWarning + createLoader().describeFences());
+                .thenApply(_ -> (finishedEarlier
+                                ? "the cluster had already been restored to "
+                                : "restored the cluster to ")
+                        + Instant.ofEpochMilli(point.getTimeMillis())
+                        + ", with every write that was acknowledged before "
+                        + createLoader().getCompleteTime()
+                        + (revivedWorkspaceIds.isEmpty()
+                                ? ""
+                                : ". It revives these workspaces, which were deleted later: "
+                                        + String.join(", ", revivedWorkspaceIds))
+                        + revivalWarning
+                        + (request.getSkipVectors() ? "" : new ModelRestore(cluster, point).describeUnfinishedChange())
+                        + createLoader().describeFences());
     }
 
     /** Reads the newest manifest, selects the restore point, and returns the cluster's partitions. */
@@ -109,7 +112,9 @@ final class ClusterRestore {
         PartitionLoader loader = createLoader();
         CompletableFuture<?> prepared = partitions.stream().anyMatch(ClusterRestore::isFinished)
                 ? CompletableFuture.completedFuture(true)
-                : loader.checkObjects(request.getSkipVectors()).thenCompose(_ -> loader.splitPartitions(partitions));
+                : loader.checkObjects(request.getSkipVectors())
+                        .thenCompose(_ -> loader.splitPartitions(partitions))
+                        .thenCompose(_ -> switchEmbedders());
         return prepared.exceptionally(failure -> {
                     throw Tasks.createRejection(Tasks.describeFailure(failure) + ". The backup was not taken over");
                 })
@@ -157,7 +162,7 @@ final class ClusterRestore {
                                 + " cluster, or discard them with --at " + Instant.ofEpochMilli(point.getTimeMillis()));
             }
             if (!request.getSkipVectors()) {
-                cluster.context().requireSameModel(point);
+                new ModelRestore(cluster, point).requireSameModels();
             }
         });
     }
@@ -176,6 +181,7 @@ final class ClusterRestore {
     private CompletableFuture<Boolean> loadCluster(List<RestoreStepResponse> partitions) {
         PartitionLoader loader = createLoader();
         return loader.splitPartitions(partitions)
+                .thenCompose(_ -> switchEmbedders())
                 .thenCompose(_ -> beginPartitions())
                 .thenCompose(_ -> takeOverIfRequested()
                         .thenCompose(_ -> restoreModel())
@@ -213,10 +219,16 @@ final class ClusterRestore {
         return request.getTakeOver() ? takeOver.takeOverBackup() : CompletableFuture.completedFuture(true);
     }
 
+    private CompletableFuture<?> switchEmbedders() {
+        return request.getSkipVectors()
+                ? CompletableFuture.completedFuture(true)
+                : new ModelRestore(cluster, point).switchPartitions();
+    }
+
     private CompletableFuture<?> restoreModel() {
         return request.getSkipVectors()
                 ? CompletableFuture.completedFuture(true)
-                : cluster.callController(ControlMethods.RESOLVE_MODEL, point.getModel());
+                : new ModelRestore(cluster, point).restoreRecords();
     }
 
     private CompletableFuture<Boolean> restoreLimits() {

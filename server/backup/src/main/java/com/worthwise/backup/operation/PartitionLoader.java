@@ -4,15 +4,12 @@ import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.task.Tasks;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
-import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ObjectChain;
-import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
@@ -49,27 +46,14 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
             return CompletableFuture.completedFuture(true);
         }
         cluster.startPhase("creating the backup's partitions", 0.03, 0.05);
-        String operationId = "restore-split-" + cluster.tasks().generateId();
-        return cluster.callController(
-                        ControlMethods.START_OPERATION,
-                        StartOperationRequest.newBuilder()
-                                .setOperationId(operationId)
-                                .setSplit(StartOperationRequest.Split.newBuilder()
-                                        .setStore(Role.LOG)
-                                        .addAllSplitKeys(splitKeys))
-                                .build())
-                .thenCompose(_ -> cluster.waitUntil(() -> cluster.callController(
-                                ControlMethods.GET_OPERATION,
-                                GetOperationRequest.newBuilder()
-                                        .setOperationId(operationId)
-                                        .build())
-                        .thenApply(split -> {
-                            if (split.getState() == OperationStatus.State.FAILED) {
-                                throw Tasks.createRejection(
-                                        "cannot create the backup's partitions: " + split.getDetail());
-                            }
-                            return split.getState() == OperationStatus.State.SUCCEEDED;
-                        })));
+        return cluster.runOperation(
+                "create the backup's partitions",
+                StartOperationRequest.newBuilder()
+                        .setOperationId("restore-split-" + cluster.tasks().generateId())
+                        .setSplit(StartOperationRequest.Split.newBuilder()
+                                .setStore(Role.LOG)
+                                .addAllSplitKeys(splitKeys))
+                        .build());
     }
 
     /** Loads the rows into partitions that have begun the restore. Each is inside one chain. */

@@ -5,11 +5,13 @@ import com.google.protobuf.MessageLite;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.ReplicaRequest;
@@ -17,6 +19,7 @@ import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.PartitionRouter;
@@ -61,6 +64,22 @@ record RestoreCluster(BackupContext context, Tasks tasks, OperationStatus.Builde
         return tasks.repeatStep(() -> condition
                 .get()
                 .thenCompose(holds -> holds ? CompletableFuture.completedFuture(false) : tasks.waitFor(POLL_INTERVAL)));
+    }
+
+    /** Runs an operation of the controller to its end. {@code purpose} follows "cannot" in the message of a failure. */
+    CompletableFuture<?> runOperation(String purpose, StartOperationRequest request) {
+        return callController(ControlMethods.START_OPERATION, request)
+                .thenCompose(started -> waitUntil(() -> callController(
+                                ControlMethods.GET_OPERATION,
+                                GetOperationRequest.newBuilder()
+                                        .setOperationId(started.getOperationId())
+                                        .build())
+                        .thenApply(operation -> {
+                            if (operation.getState() == OperationStatus.State.FAILED) {
+                                throw Tasks.createRejection("cannot " + purpose + ": " + operation.getDetail());
+                            }
+                            return operation.getState() == OperationStatus.State.SUCCEEDED;
+                        })));
     }
 
     /** Returns the state of the partition that holds {@code key}, linearizably. */

@@ -30,7 +30,7 @@ final class VectorRestore {
     private VectorRestore() {}
 
     /**
-     * @param chains the vectors to load
+     * @param chains the vectors to load. A shard of another embedder embeds its chunks again
      * @param targetRange the keys that get them
      * @param targetWorkspaceKey the workspace of {@code targetRange}, or empty if the keys stay the same
      */
@@ -46,7 +46,11 @@ final class VectorRestore {
                 targetRange,
                 (shard, replica) -> cluster.tasks()
                         .runForEach(
-                                targetWorkspaceKey.isEmpty() ? Chains.selectRange(chains, shard.getRange()) : chains,
+                                Chains.selectEmbedder(
+                                        targetWorkspaceKey.isEmpty()
+                                                ? Chains.selectRange(chains, shard.getRange())
+                                                : chains,
+                                        shard.getEmbedder()),
                                 RestoreCluster.CONCURRENCY,
                                 chain -> {
                                     BackupJob.Builder job = createJob(replica)

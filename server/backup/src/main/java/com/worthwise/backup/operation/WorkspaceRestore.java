@@ -8,6 +8,7 @@ import com.worthwise.backup.job.FencedWrites;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.log.state.RestoreSteps;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.BackupManifest;
@@ -133,10 +134,14 @@ final class WorkspaceRestore {
         if (!Chains.listFences(chain).isEmpty()) {
             throw Tasks.createRejection("the workspace was being restored at this restore point: choose another time");
         }
-        if (!vectors.isEmpty()) {
-            cluster.context().requireSameModel(point);
-        }
-        return replayChain(chain, 0, cluster.startPhase("checking the objects", 0, 0.2))
+        return cluster.readPartition(targetKey)
+                .thenAccept(partition -> {
+                    String embedder = ShardTables.getEmbedder(partition.getPartition());
+                    if (!Chains.selectEmbedder(vectors, embedder).isEmpty()) {
+                        cluster.context().requireSameModel(point, embedder);
+                    }
+                })
+                .thenCompose(_ -> replayChain(chain, 0, cluster.startPhase("checking the objects", 0, 0.2)))
                 .thenCompose(_ -> VectorRestore.loadVectors(
                         cluster,
                         bucket,

@@ -20,6 +20,7 @@ public final class Planner {
         GroupRules.planGroups(round);
         ShardRules.planShards(round);
         SplitRules.planPendingSplits(round);
+        BackfillRules.planSplits(round);
         for (Role store : ShardTables.STORE_ROLES) {
             NodePool pool = round.getPool(store);
             SplitRules.startSplits(round, pool, new ShardSplitPolicy(round, pool)::proposeSplit);

@@ -142,6 +142,7 @@ final class Round {
     private void countPartition(PartitionView partition) {
         countGroup(partition);
         Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition.descriptor());
+        BackfillRules.countCopies(this, partition, transitions);
         for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
             visitCount++;
             NodePool pool = getPool(shard.getStore());

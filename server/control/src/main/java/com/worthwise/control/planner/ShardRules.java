@@ -3,6 +3,7 @@ package com.worthwise.control.planner;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ShardDescriptor;
@@ -26,8 +27,7 @@ final class ShardRules {
             }
             Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition.descriptor());
             // Vector shards first, because the others follow them.
-            List<ShardDescriptor> shards =
-                    new ArrayList<>(partition.descriptor().getShardsList());
+            List<ShardDescriptor> shards = new ArrayList<>(ShardTables.listAllShards(partition.descriptor()));
             shards.sort(Comparator.comparing(shard -> !StoreTrait.SCANS.appliesTo(shard.getStore())));
             for (ShardDescriptor shard : shards) {
                 Subject subject = Subject.ofShard(partition.getPartitionId(), shard);

@@ -7,6 +7,7 @@ import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
@@ -110,7 +111,7 @@ final class SplitRules {
 
     private static void planPartitionSplit(Round round, PartitionView partition, ByteString splitKey) {
         GroupView group = partition.group();
-        if (partition.descriptor().getShardsList().stream().noneMatch(shard -> isDividedBy(shard, splitKey))
+        if (ShardTables.listAllShards(partition.descriptor()).stream().noneMatch(shard -> isDividedBy(shard, splitKey))
                 && partition.descriptor().getTransitionsCount() == 0
                 && !round.hasStepInPartition(group.groupId())
                 && group.members().size() <= PlannerLimits.getReplicationFactor(Role.LOG)

@@ -5,6 +5,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,13 @@ public final class Transitions {
 
     public static List<String> listAddresses(List<Replica> replicas) {
         return replicas.stream().map(Replica::getAddress).toList();
+    }
+
+    /** Returns the addresses of the replicas of {@code shard}, that of its embedding owner first. */
+    public static List<String> listAddressesFromOwner(ShardDescriptor shard) {
+        return listAddresses(shard.getReplicasList().stream()
+                .sorted(Comparator.comparing(replica -> replica.getReplicaId() != shard.getOwnerReplicaId()))
+                .toList());
     }
 
     /** Returns the address of the embedding owner of {@code shard}, or an empty string. */

@@ -78,14 +78,17 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         this.registry = registry;
         this.embedsDocuments = embedsDocuments;
         Settings settings = environment.getSettings();
-        String pool = embedsDocuments ? "documents" : "queries";
+        String pool = EmbedderSettings.formatPool(registry.getEmbedder(), embedsDocuments ? "documents" : "queries");
         requests = new CheckRequests(client, environment.getTimer(), environment.getClock());
         verifier = new ModelVerifier(registry, requests, pool, settings);
         callCheckIntervalMillis = embedsDocuments
                 ? 0
-                : settings.get(EmbedderSettings.QUERY_CHECK_INTERVAL).toMillis();
-        idleCheckIntervalMillis =
-                settings.get(EmbedderSettings.IDLE_CHECK_INTERVAL).toMillis();
+                : settings.get(EmbedderSettings.selectSetting(
+                                registry.getEmbedder(), EmbedderSettings.QUERY_CHECK_INTERVAL))
+                        .toMillis();
+        idleCheckIntervalMillis = settings.get(
+                        EmbedderSettings.selectSetting(registry.getEmbedder(), EmbedderSettings.IDLE_CHECK_INTERVAL))
+                .toMillis();
         lastCheckMillis = getNowMillis();
         lastStoredCheckMillis = lastCheckMillis;
         Gauge.builder("worthwise.embedder.model.mismatch", () -> verifier.findMismatch() == null ? 0 : 1)
@@ -96,12 +99,14 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
 
     /** Checks every call. The first one of a new cluster records the model. */
     public static ModelCheckingEmbedder forDocuments(NodeEnvironment environment, ModelRegistry registry) {
-        return new ModelCheckingEmbedder(environment, OpenAiEmbedder.forDocuments(environment), registry, true);
+        return new ModelCheckingEmbedder(
+                environment, OpenAiEmbedder.forDocuments(environment, registry.getEmbedder()), registry, true);
     }
 
     /** Checks a call unless another has passed within {@code embedder.query_check_interval} under the same name. */
     public static ModelCheckingEmbedder forQueries(NodeEnvironment environment, ModelRegistry registry) {
-        return new ModelCheckingEmbedder(environment, OpenAiEmbedder.forQueries(environment), registry, false);
+        return new ModelCheckingEmbedder(
+                environment, OpenAiEmbedder.forQueries(environment, registry.getEmbedder()), registry, false);
     }
 
     /** Sets the node's stored chunks. Call it before the first call. */

@@ -14,35 +14,41 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copy of the controller's {@link ModelRecord}. The copy is on the node's disk, so checks need no controller,
+ * A node's copy of the controller's {@link ModelRecord} of one embedder. The copy is on the node's disk, so checks need no controller,
  * and it restores the controller's record after a forced recovery has lost that. Thread-safe.
  */
 public final class ModelRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(ModelRegistry.class);
-    private static final String PATH = "embedding-model";
+    private static final String DEFAULT_PATH = "embedding-model";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
 
     private final NodeEnvironment environment;
     private final Function<ModelRecord, CompletableFuture<ModelRecord>> controller;
     private final ModelRecord configuredModel;
+    private final String path;
     private volatile @Nullable ModelRecord record;
 
     /** {@code controller} calls {@code ControlMethods.RESOLVE_MODEL}, with a short timeout. */
     public ModelRegistry(
-            NodeEnvironment environment, Function<ModelRecord, CompletableFuture<ModelRecord>> controller) {
+            NodeEnvironment environment,
+            String embedder,
+            Function<ModelRecord, CompletableFuture<ModelRecord>> controller) {
         this.environment = environment;
         this.controller = controller;
-        configuredModel = EmbedderSettings.describeModel(environment.getSettings());
+        configuredModel = EmbedderSettings.describeModel(environment.getSettings(), embedder);
+        path = embedder.isEmpty() ? DEFAULT_PATH : DEFAULT_PATH + "-" + embedder;
     }
 
     /** Reads the copy, which blocks on the disk, and starts to follow the controller. */
     public void start() {
         try {
             ModelRecord saved =
-                    ModelRecord.parseFrom(environment.getDisk().readRecord(PATH).orElse(new byte[0]));
-            if (saved.getModel().equals(configuredModel.getModel())
-                    && saved.getDimensions() == configuredModel.getDimensions()) {
+                    ModelRecord.parseFrom(environment.getDisk().readRecord(path).orElse(new byte[0]));
+            // A name is bound to its first record. The embedder default can get another model while it has no vectors.
+            if (!saved.getEmbedder().isEmpty()
+                    || (saved.getModel().equals(configuredModel.getModel())
+                            && saved.getDimensions() == configuredModel.getDimensions())) {
                 record = saved;
             }
         } catch (DiskException | InvalidProtocolBufferException e) {
@@ -55,6 +61,10 @@ public final class ModelRegistry {
     @Nullable
     ModelRecord findRecord() {
         return record;
+    }
+
+    String getEmbedder() {
+        return configuredModel.getEmbedder();
     }
 
     ModelRecord getConfiguredModel() {
@@ -103,7 +113,7 @@ public final class ModelRegistry {
         try {
             environment
                     .getDisk()
-                    .writeRecord(PATH, Objects.requireNonNull(record).toByteArray());
+                    .writeRecord(path, Objects.requireNonNull(record).toByteArray());
         } catch (DiskException e) {
             LOGGER.warn("cannot save the embedder record: {}", e.getMessage());
         }

@@ -41,7 +41,7 @@ final class ModelVerifier {
         this.registry = registry;
         this.requests = requests;
         this.pool = pool;
-        int percent = settings.get(EmbedderSettings.MIN_MODEL_SIMILARITY_PERCENT);
+        int percent = settings.get(selectSetting(EmbedderSettings.MIN_MODEL_SIMILARITY_PERCENT));
         minSimilarity = percent == 0 ? Double.NEGATIVE_INFINITY : percent / 100.0;
     }
 
@@ -65,8 +65,14 @@ final class ModelVerifier {
         if (record == null) {
             return null;
         }
-        String cause = compareSetting(
-                EmbedderSettings.DOCUMENT_PREFIX, configured.getDocumentPrefix(), record.getDocumentPrefix());
+        String cause = compareSetting(EmbedderSettings.MODEL, configured.getModel(), record.getModel());
+        cause = cause != null
+                ? cause
+                : compareSetting(EmbedderSettings.DIMENSIONS, configured.getDimensions(), record.getDimensions());
+        cause = cause != null
+                ? cause
+                : compareSetting(
+                        EmbedderSettings.DOCUMENT_PREFIX, configured.getDocumentPrefix(), record.getDocumentPrefix());
         return cause != null
                 ? cause
                 : compareSetting(EmbedderSettings.QUERY_PREFIX, configured.getQueryPrefix(), record.getQueryPrefix());
@@ -91,6 +97,9 @@ final class ModelVerifier {
     String compareReference(EmbeddingResponse response) {
         ModelRecord record = Objects.requireNonNull(registry.findRecord());
         float[] vector = response.vectors().getLast();
+        if (vector.length != record.getReferenceVectorCount()) {
+            return Objects.requireNonNull(findSettingMismatch());
+        }
         double similarity = 0;
         for (int index = 0; index < vector.length; index++) {
             similarity += (double) vector[index] * record.getReferenceVector(index);
@@ -137,7 +146,8 @@ final class ModelVerifier {
             storedMismatch = similarity >= threshold
                     ? null
                     : describeMismatch(response.model()) + describeSimilarity("a stored chunk", similarity, threshold)
-                            + ". A changed " + EmbedderSettings.DOCUMENT_PREFIX.key() + " has the same effect";
+                            + ". A changed "
+                            + selectSetting(EmbedderSettings.DOCUMENT_PREFIX).key() + " has the same effect";
             logTransition();
             return CompletableFuture.<@Nullable Void>completedFuture(null);
         });
@@ -160,11 +170,15 @@ final class ModelVerifier {
                 && !servedModel.equals(record.getServedModel());
     }
 
-    private static @Nullable String compareSetting(Setting<String> setting, String configured, String recorded) {
+    private <T> @Nullable String compareSetting(Setting<T> setting, T configured, T recorded) {
         return configured.equals(recorded)
                 ? null
-                : "model mismatch: " + setting.key() + " is \"" + configured
+                : "model mismatch: " + selectSetting(setting).key() + " is \"" + configured
                         + "\", but the cluster's vectors were stored with \"" + recorded + "\"";
+    }
+
+    private <T> Setting<T> selectSetting(Setting<T> setting) {
+        return EmbedderSettings.selectSetting(registry.getEmbedder(), setting);
     }
 
     private String describeMismatch(String servedModel) {

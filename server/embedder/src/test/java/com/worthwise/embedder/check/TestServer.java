@@ -7,6 +7,7 @@ import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -72,7 +73,7 @@ final class TestServer {
             node.crash();
         }
         node = simulation.startNode("node:1", settings);
-        ModelRegistry registry = new ModelRegistry(node, this::resolveModel);
+        ModelRegistry registry = new ModelRegistry(node, EmbedderNames.DEFAULT, this::resolveModel);
         ModelCheckingEmbedder embedder = factory.apply(node, registry);
         registry.start();
         embedder.start();

@@ -20,8 +20,10 @@ import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,25 @@ public final class ClusterApi {
                 JsonInput.requireField(parseStringFields(request, "node").get("node"), "node");
         return startOperation(StartOperationRequest.newBuilder()
                 .setDrain(StartOperationRequest.Drain.newBuilder().setNodeName(nodeName)));
+    }
+
+    public CompletableFuture<HttpResponse> startReembedding(ApiRequest request) {
+        StartOperationRequest.Reembedding.Builder reembedding = StartOperationRequest.Reembedding.newBuilder();
+        Set<String> names = new HashSet<>();
+        request.parseBody((input, name) -> {
+            names.add(name);
+            switch (name) {
+                case "embedder" -> reembedding.setEmbedder(Identifiers.parseEmbedder(input.readString(name)));
+                case "max_chunks_per_second" ->
+                    reembedding.setMaxChunksPerSecond((int) input.readInteger(name, 1, Integer.MAX_VALUE));
+                case "cancel" -> reembedding.setCancel(input.readBoolean(name));
+                default -> throw JsonInput.createUnknownFieldError(name);
+            }
+        });
+        if (names.contains("embedder") == reembedding.getCancel()) {
+            throw ApiException.ofInvalidRequest("exactly one of embedder and cancel is required");
+        }
+        return startOperation(StartOperationRequest.newBuilder().setReembedding(reembedding));
     }
 
     public CompletableFuture<HttpResponse> finalizeUpgrade(ApiRequest request) {

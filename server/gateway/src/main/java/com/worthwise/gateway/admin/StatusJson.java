@@ -2,6 +2,7 @@ package com.worthwise.gateway.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
@@ -10,6 +11,7 @@ import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RejectedDocument;
+import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.VerificationCounts;
 import java.io.IOException;
 import java.util.Locale;
@@ -45,6 +47,8 @@ final class StatusJson {
         json.writeStringField("state", status.getState().name().toLowerCase(Locale.ROOT));
         json.writeStringField("detail", status.getDetail());
         json.writeNumberField("progress", status.getProgress());
+        JsonOutput.writeOptionalField(
+                json, "remaining_seconds", status.hasRemainingSeconds(), status.getRemainingSeconds());
         JsonOutput.writeOptionalField(json, "shard_id", status.getShardId() != 0, status.getShardId());
         if (!status.hasVerification()) {
             json.writeNullField("result");
@@ -114,6 +118,8 @@ final class StatusJson {
         json.writeStringField("start_key", KeyRanges.formatKey(shard.getRange().getStartKey()));
         json.writeStringField("end_key", KeyRanges.formatKey(shard.getRange().getEndKey()));
         writeOptionalName(json, "leader", shard.getLeaderName());
+        writeOptionalName(
+                json, "embedder", shard.getStore() == Role.VECTOR ? EmbedderNames.formatName(shard.getEmbedder()) : "");
         json.writeNumberField("writes_per_second", shard.getWritesPerSecond());
         json.writeNumberField("reads_per_second", shard.getReadsPerSecond());
         JsonOutput.writeObjectsField(json, "replicas", shard.getReplicasList(), StatusJson::writeReplica);

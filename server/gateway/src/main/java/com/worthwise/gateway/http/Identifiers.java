@@ -2,6 +2,7 @@ package com.worthwise.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.Keys;
 
 /** The rules for workspace and document IDs. */
@@ -25,5 +26,15 @@ public final class Identifiers {
             }
         }
         return id;
+    }
+
+    /** Returns the name in messages for the value of the field {@code embedder}. */
+    public static String parseEmbedder(String value) {
+        String embedder = EmbedderNames.parseName(value);
+        if (embedder == null) {
+            throw ApiException.ofInvalidRequest(
+                    "embedder must have " + EmbedderNames.SYNTAX + ", but is " + ApiException.quoteInput(value));
+        }
+        return embedder;
     }
 }

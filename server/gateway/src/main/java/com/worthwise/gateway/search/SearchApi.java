@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,17 +45,16 @@ public final class SearchApi {
 
     private final SearchContext context;
     private final SearchForwarder forwarder;
-    private final QueryEmbedder queryEmbedder;
+    private final QueryModels models;
     private final DocumentExplainer explainer;
     private final SearchThrottle throttle = new SearchThrottle();
-    private final int dimensions;
-    private final String model;
+
     /** The first query loads the classes of the analyzer, which must not block a network thread. */
     private volatile boolean analyzerLoaded;
 
     public SearchApi(
             NodeContext node,
-            Embedder embedder,
+            Map<String, Embedder> embedders,
             DocumentExplainer.LogSource logSource,
             GatewayMetrics metrics,
             Duration queryLinger,
@@ -75,10 +75,9 @@ public final class SearchApi {
                 false,
                 ReadConfirmation.getDefaultInstance());
         forwarder = new SearchForwarder(context, queryLinger);
-        queryEmbedder = new QueryEmbedder(environment, embedder, queryLinger, checkTimer);
+        models = new QueryModels(context, embedders, queryLinger);
+        node.controllerLink().addParticipant(models);
         explainer = new DocumentExplainer(context, logSource);
-        dimensions = embedder.getDimensions();
-        model = embedder.getModel();
     }
 
     /** Returns a reader that shares this instance's knowledge of replicas. */
@@ -87,7 +86,7 @@ public final class SearchApi {
     }
 
     public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
-        SearchQuery query = SearchQuery.parseRequest(request, dimensions);
+        SearchQuery query = SearchQuery.parseRequest(request);
         long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
         return forwarder.routeSearch(
                 request,
@@ -116,7 +115,7 @@ public final class SearchApi {
         return runSearch(
                 context.withLocalPreference(),
                 request,
-                SearchQuery.parseRequest(request, dimensions),
+                SearchQuery.parseRequest(request),
                 context.getNowMillis() + timeoutMillis);
     }
 
@@ -129,7 +128,8 @@ public final class SearchApi {
                 : routedContext.withConfirmation(context.router().createReadConfirmation(workspaceKey));
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
-        admission.reserveBytes(HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * dimensions);
+        admission.reserveBytes(
+                HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * models.getMaxDimensions());
         if (query.getTopK() > MAX_INLINE_HIT_COUNT && query.countContextChunks() == 0) {
             // Otherwise concurrent searches each get a part of their memory, and most are refused after their reads.
             query.getAdmission()
@@ -140,17 +140,26 @@ public final class SearchApi {
         }
         throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         query.startTimer(context.environment().getClock());
-        return prepareRanking(query, workspaceKey, deadlineMillis)
-                .thenCompose(createRanking -> {
-                    query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
-                    return query.getExplainedKey() == null
-                            ? executeAndRecordSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis)
-                            : explainer.explainSearch(
-                                    query,
-                                    deadlineMillis,
-                                    () -> executeAndRecordSearch(
-                                            searchContext, query, workspaceKey, createRanking, deadlineMillis));
-                })
+        return models.runWithModel(
+                        query,
+                        workspaceKey,
+                        deadlineMillis,
+                        () -> prepareRanking(query, workspaceKey, deadlineMillis)
+                                .thenCompose(createRanking -> {
+                                    query.getTimer().startPhase(PhaseTimer.Phase.SCAN);
+                                    return query.getExplainedKey() == null
+                                            ? executeAndRecordSearch(
+                                                    searchContext, query, workspaceKey, createRanking, deadlineMillis)
+                                            : explainer.explainSearch(
+                                                    query,
+                                                    deadlineMillis,
+                                                    () -> executeAndRecordSearch(
+                                                            searchContext,
+                                                            query,
+                                                            workspaceKey,
+                                                            createRanking,
+                                                            deadlineMillis));
+                                }))
                 .whenComplete((_, _) -> throttle.releaseSearch())
                 .thenCompose(result -> createResponse(result, query).thenApply(response -> {
                     if (query.getTopK() > MAX_INLINE_HIT_COUNT
@@ -247,11 +256,12 @@ public final class SearchApi {
 
     private CompletableFuture<SearchVectorsRequest> createVectorRequest(
             SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
-        return resolveVector(query, deadlineMillis)
+        QueryModels.Model model = Objects.requireNonNull(query.getModel());
+        return resolveVector(query, model, deadlineMillis)
                 .thenApply(vector -> SearchVectorsRequest.newBuilder()
                         .setWorkspaceKey(workspaceKey)
                         .setFilter(query.buildFilter())
-                        .setModel(query.getVector() == null ? model : "")
+                        .setModel(query.getVector() == null ? model.modelName() : "")
                         .setExact(query.isExact())
                         .setQueryVector(encodeVector(vector))
                         .build());
@@ -280,11 +290,12 @@ public final class SearchApi {
                 executor);
     }
 
-    private CompletableFuture<float[]> resolveVector(SearchQuery query, long deadlineMillis) {
+    private CompletableFuture<float[]> resolveVector(SearchQuery query, QueryModels.Model model, long deadlineMillis) {
         float[] vector = query.getVector();
         return vector != null
                 ? CompletableFuture.completedFuture(vector)
-                : queryEmbedder.embedQuery(Objects.requireNonNull(query.getText()), query.getTrace(), deadlineMillis);
+                : model.queryEmbedder()
+                        .embedQuery(Objects.requireNonNull(query.getText()), query.getTrace(), deadlineMillis);
     }
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */
@@ -301,7 +312,9 @@ public final class SearchApi {
                         deadlineMillis,
                         plan -> new SearchExecution(plan, query, createRanking.apply(plan), deadlineMillis).start())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        earlierResult == null ? failure : createNotSearchableError(query, earlierResult)))
+                        earlierResult == null || QueryModels.isMismatch(failure)
+                                ? failure
+                                : createNotSearchableError(query, earlierResult)))
                 .thenCompose(result -> {
                     if (result.freshness().searchableVersion() >= query.getMinVersion()) {
                         return CompletableFuture.completedFuture(result);
@@ -325,9 +338,9 @@ public final class SearchApi {
             context.metrics().countEvent(GatewayMetrics.Event.PARTIAL_SEARCH);
         }
         return result.hits().size() * (1 + query.countContextChunks() / 2) <= MAX_INLINE_HIT_COUNT
-                ? CompletableFuture.completedFuture(result.toResponse(admission))
+                ? CompletableFuture.completedFuture(result.toResponse(admission, query.getModel()))
                 : CompletableFuture.supplyAsync(
-                        () -> result.toResponse(admission),
+                        () -> result.toResponse(admission, query.getModel()),
                         context.environment().getWorkerExecutor());
     }
 

@@ -2,6 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.FilterParser;
@@ -9,11 +10,13 @@ import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.keyword.Phrases;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.DocumentHashes;
 import com.worthwise.runtime.Clock;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,18 +31,22 @@ final class SearchQuery {
     private static final int NO_CONTEXT = -1;
     private static final int MAX_CONTEXT_CHUNKS = 5;
     private static final int MAX_TOP_K = 1000;
+    private static final int FIRST_VECTOR_CAPACITY = 1024;
     private static final int MAX_PRINCIPAL_COUNT = 10_000;
     private static final int MAX_PHRASE_COUNT = 16;
     private static final int MAX_PHRASE_BYTES = 1 << 10;
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
     private final ApiRequest request;
-    private final int dimensions;
+
     private final PrechargedAdmission admission;
     private final SearchMemory memory;
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
     private @Nullable ByteString text;
     private float @Nullable [] vector;
+    private int vectorDimensions;
+    private @Nullable String embedder;
+    private QueryModels.@Nullable Model model;
     private @Nullable Phrases phrases;
     private @Nullable Set<ByteString> documentKeys;
     private @Nullable ByteString explainedKey;
@@ -52,15 +59,14 @@ final class SearchQuery {
     private boolean exact;
     private long timeoutMillis = 2000;
 
-    private SearchQuery(ApiRequest request, int dimensions, PrechargedAdmission admission) {
+    private SearchQuery(ApiRequest request, PrechargedAdmission admission) {
         this.request = request;
         this.admission = admission;
         memory = new SearchMemory(admission);
-        this.dimensions = dimensions;
     }
 
-    static SearchQuery parseRequest(ApiRequest request, int dimensions) {
-        SearchQuery query = new SearchQuery(request, dimensions, new PrechargedAdmission(request.getAdmission()));
+    static SearchQuery parseRequest(ApiRequest request) {
+        SearchQuery query = new SearchQuery(request, new PrechargedAdmission(request.getAdmission()));
         request.parseBody(query::readField);
         if (query.mode != SearchMode.VECTOR && query.text == null) {
             throw ApiException.ofInvalidRequest(
@@ -68,6 +74,9 @@ final class SearchQuery {
         }
         if (query.mode != SearchMode.HYBRID && (query.text == null) == (query.vector == null)) {
             throw ApiException.ofInvalidRequest("exactly one of query and vector is required, except in mode hybrid");
+        }
+        if (query.mode == SearchMode.KEYWORD && query.embedder != null) {
+            throw ApiException.ofInvalidRequest("embedder requires mode vector or hybrid");
         }
         if (query.mode == SearchMode.VECTOR && query.phrases != null) {
             throw ApiException.ofInvalidRequest("phrases requires mode keyword or hybrid");
@@ -89,6 +98,26 @@ final class SearchQuery {
     @Nullable
     Phrases getPhrases() {
         return phrases;
+    }
+
+    /** Returns the number of values in the request's {@code vector}, which can exceed those of {@link #getVector}. */
+    int getVectorDimensions() {
+        return vectorDimensions;
+    }
+
+    /** Returns the embedder that the workspace must have, or null if the query can be embedded for any. */
+    @Nullable
+    String getRequiredEmbedder() {
+        return embedder == null && vector != null ? EmbedderNames.DEFAULT : embedder;
+    }
+
+    /** Returns the model that {@link QueryModels} has chosen, or null. */
+    QueryModels.@Nullable Model getModel() {
+        return model;
+    }
+
+    void setModel(QueryModels.@Nullable Model model) {
+        this.model = model;
     }
 
     DocumentFilter buildFilter() {
@@ -168,6 +197,7 @@ final class SearchQuery {
                     throw ApiException.ofInvalidRequest("query must not be empty");
                 }
             }
+            case "embedder" -> embedder = Identifiers.parseEmbedder(input.readString(name, MAX_QUERY_BYTES));
             case "vector" -> vector = readVector(input);
             case "phrases" -> phrases = readPhrases(input);
             case "top_k" -> topK = (int) input.readInteger(name, 1, MAX_TOP_K);
@@ -214,18 +244,21 @@ final class SearchQuery {
 
     private float[] readVector(JsonInput input) throws IOException {
         input.enterList("vector");
-        double[] values = new double[dimensions];
+        double[] values = new double[FIRST_VECTOR_CAPACITY];
         double maxMagnitude = 0;
         int count = 0;
         for (; input.advanceToElement(); count++) {
             double value = input.readDouble("an element of vector");
-            values[count % dimensions] = value;
+            if (count == values.length && count < EmbedderSettings.MAX_DIMENSIONS) {
+                values = Arrays.copyOf(values, 2 * count);
+            }
+            values[count % values.length] = value;
             maxMagnitude = Math.max(maxMagnitude, Math.abs(value));
         }
-        if (count != dimensions) {
-            throw ApiException.ofInvalidRequest("vector must have " + dimensions + " dimensions, but has " + count);
-        }
-        if (maxMagnitude == 0) {
+        // The required count depends on the workspace's embedder, so QueryModels checks it.
+        vectorDimensions = count;
+        int dimensions = Math.min(count, values.length);
+        if (count > 0 && maxMagnitude == 0) {
             throw ApiException.ofInvalidRequest("vector must not be all zeros");
         }
         // Dividing by the largest magnitude first keeps the squares from overflowing or vanishing.

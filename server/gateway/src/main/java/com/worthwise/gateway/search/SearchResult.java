@@ -2,6 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.JsonOutput;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,12 @@ record SearchResult(
         this(hits, freshness, partial, null);
     }
 
-    HttpResponse toResponse(Admission admission) {
+    HttpResponse toResponse(Admission admission, QueryModels.@Nullable Model model) {
         return HttpResponse.ofJson(200, JsonOutput.encodeObject(admission, json -> {
             JsonOutput.writeObjectsField(json, "hits", hits, Hit::writeFields);
             freshness.writeField(json);
             json.writeBooleanField("partial", partial);
+            json.writeStringField("embedder", model == null ? null : EmbedderNames.formatName(model.embedder()));
             if (explanation != null) {
                 explanation.writeField(json);
             }

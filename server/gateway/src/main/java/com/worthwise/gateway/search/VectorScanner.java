@@ -22,6 +22,11 @@ record VectorScanner(
         SearchQuery query,
         SearchVectorsRequest template,
         @Nullable VectorEstimates estimates) implements ShardScanner {
+    /** Every shard of {@code plan} then has the model that has embedded the query. */
+    VectorScanner {
+        Objects.requireNonNull(query.getModel()).requireSameEmbedder(plan);
+    }
+
     @Override
     public Role getStore() {
         return Role.VECTOR;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.gateway.http.RequestTrace;
+import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
@@ -35,7 +36,7 @@ class QueryEmbedderTest {
         SimulatedNode node = startGateway(simulation);
         QueryEmbedder embedder = new QueryEmbedder(
                 node,
-                OpenAiEmbedder.forQueries(node),
+                OpenAiEmbedder.forQueries(node, EmbedderNames.DEFAULT),
                 Duration.ofMillis(5),
                 new CheckTimer(node, Duration.ofMillis(100)));
 
@@ -66,7 +67,7 @@ class QueryEmbedderTest {
         SimulatedNode node = startGateway(simulation);
         QueryEmbedder embedder = new QueryEmbedder(
                 node,
-                OpenAiEmbedder.forQueries(node),
+                OpenAiEmbedder.forQueries(node, EmbedderNames.DEFAULT),
                 Duration.ofSeconds(1),
                 new CheckTimer(node, Duration.ofMillis(100)));
 

@@ -84,10 +84,13 @@ final class MissedSplits {
         return remaining;
     }
 
-    /** Transitions are aborted, because their targets can be a survivor's shards by now. */
+    /** Transitions and backfills are aborted, because their shards can be a survivor's shards by now. */
     private PartitionDescriptor.Builder restrictPartition(KeyRange range) {
-        PartitionDescriptor.Builder partition =
-                recovered.toBuilder().setRange(range).clearShards().clearTransitions();
+        PartitionDescriptor.Builder partition = recovered.toBuilder()
+                .setRange(range)
+                .clearShards()
+                .clearBackfillShards()
+                .clearTransitions();
         for (ShardDescriptor shard : recovered.getShardsList()) {
             if (KeyRanges.containsRange(range, shard.getRange())) {
                 partition.addShards(shard);

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,8 @@ final class ShardTableEditor {
             case ABORT_TRANSITION_ID -> removeTransition(request.getAbortTransitionId(), next);
             case SET_OWNER -> setOwner(request.getSetOwner(), next);
             case SPLIT_PARTITION -> child = splitPartition(logIndex, request.getSplitPartition(), membership, next);
+            case SET_BACKFILL -> setBackfill(request.getSetBackfill().getShardsList(), next);
+            case SWITCH_EMBEDDER -> switchEmbedder(next);
             case CHANGE_NOT_SET -> throw createRejection("the request names no change");
         }
         return new Result(next.build(), child);
@@ -94,6 +97,7 @@ final class ShardTableEditor {
                             ? recoveryCountIncrement * PartitionEpochs.FORCED_RECOVERY_INCREMENT
                             : SKIPPED_EPOCH_COUNT));
             next.getShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
+            next.getBackfillShardsBuilderList().forEach(shard -> shard.setEpoch(next.getEpoch()));
         }
         return next.build();
     }
@@ -122,14 +126,60 @@ final class ShardTableEditor {
         }
         List<ShardDescriptor> targets = assignEpoch(transition.getTargetsList());
         requireExactCover(targets, source.getStore(), source.getRange());
-        List<ShardDescriptor> others = new ArrayList<>(current.getShardsList());
-        current.getTransitionsList().forEach(running -> others.addAll(running.getTargetsList()));
+        for (ShardDescriptor target : targets) {
+            requireValid(
+                    target.getEmbedder().equals(source.getEmbedder()) && target.getBackfill() == source.getBackfill(),
+                    "shardId=" + target.getShardId() + " differs from its source in embedder or backfill");
+        }
+        List<ShardDescriptor> others = listShardsAndTargets();
         if (targets.size() == 1) {
             requireSameShard(source, targets.getFirst());
             others.remove(source);
         }
         requireNewShards(targets, others);
         next.addTransitions(transition.toBuilder().clearTargets().addAllTargets(targets));
+    }
+
+    private List<ShardDescriptor> listShardsAndTargets() {
+        List<ShardDescriptor> shards = new ArrayList<>(ShardTables.listAllShards(current));
+        current.getTransitionsList().forEach(running -> shards.addAll(running.getTargetsList()));
+        return shards;
+    }
+
+    private void setBackfill(List<ShardDescriptor> requested, PartitionDescriptor.Builder next) {
+        List<ShardDescriptor> shards = assignEpoch(requested);
+        if (!shards.isEmpty()) {
+            requireExactCover(shards, Role.VECTOR, current.getRange());
+            requireNewShards(shards, listShardsAndTargets());
+            String embedder = shards.getFirst().getEmbedder();
+            requireValid(
+                    shards.stream()
+                            .allMatch(shard ->
+                                    shard.getBackfill() && shard.getEmbedder().equals(embedder)),
+                    "expected backfill shards of one embedder");
+        }
+        abortTransitions(ShardDescriptor::getBackfill, next);
+        next.clearBackfillShards().addAllBackfillShards(shards);
+    }
+
+    private void switchEmbedder(PartitionDescriptor.Builder next) {
+        requireValid(current.getBackfillShardsCount() > 0, "the partition has no backfill shards");
+        List<ShardDescriptor> promoted = new ArrayList<>();
+        for (ShardDescriptor shard : current.getBackfillShardsList()) {
+            requireValid(
+                    ShardTables.listVectorBoundaries(current, shard.getRange()).isEmpty(),
+                    "backfill shardId=" + shard.getShardId() + " has not followed a split yet");
+            promoted.add(shard.toBuilder().clearBackfill().build());
+        }
+        abortTransitions(source -> source.getStore() == Role.VECTOR, next);
+        replaceShards(shard -> shard.getStore() == Role.VECTOR, promoted, next);
+    }
+
+    private void abortTransitions(Predicate<ShardDescriptor> isAbortedSource, PartitionDescriptor.Builder next) {
+        next.clearTransitions();
+        current.getTransitionsList().stream()
+                .filter(transition -> !isAbortedSource.test(getShard(transition.getSourceShardId())))
+                .forEach(next::addTransitions);
     }
 
     private ShardTransition removeTransition(long transitionId, PartitionDescriptor.Builder next) {
@@ -173,15 +223,17 @@ final class ShardTableEditor {
                 .setEpoch(newEpoch + 1)
                 .addAllLostVersions(current.getLostVersionsList())
                 .setRange(KeyRanges.createRange(splitKey, range.getEndKey()));
-        next.setRange(KeyRanges.createRange(range.getStartKey(), splitKey)).clearShards();
-        for (ShardDescriptor shard : current.getShardsList()) {
+        next.setRange(KeyRanges.createRange(range.getStartKey(), splitKey))
+                .clearShards()
+                .clearBackfillShards();
+        for (ShardDescriptor shard : ShardTables.listAllShards(current)) {
             if (KeyRanges.containsRange(child.getRange(), shard.getRange())) {
-                child.addShards(shard);
+                addShard(shard, child);
             } else {
                 requireValid(
                         KeyRanges.containsRange(next.getRange(), shard.getRange()),
                         subject + " divides shardId=" + shard.getShardId());
-                next.addShards(shard);
+                addShard(shard, next);
             }
         }
         next.addChildren(createChildLocation(child.build(), split.getChildMembersList(), logIndex));
@@ -220,16 +272,31 @@ final class ShardTableEditor {
     }
 
     private void replaceShard(long shardId, List<ShardDescriptor> replacements, PartitionDescriptor.Builder next) {
-        next.clearShards()
-                .addAllShards(Stream.concat(
-                                current.getShardsList().stream().filter(shard -> shard.getShardId() != shardId),
-                                assignEpoch(replacements).stream())
-                        .sorted(SHARD_ORDER)
-                        .toList());
+        replaceShards(shard -> shard.getShardId() == shardId, replacements, next);
+    }
+
+    private void replaceShards(
+            Predicate<ShardDescriptor> isReplaced,
+            List<ShardDescriptor> replacements,
+            PartitionDescriptor.Builder next) {
+        next.clearShards().clearBackfillShards();
+        Stream.concat(
+                        ShardTables.listAllShards(current).stream().filter(isReplaced.negate()),
+                        assignEpoch(replacements).stream())
+                .sorted(SHARD_ORDER)
+                .forEach(shard -> addShard(shard, next));
+    }
+
+    private static void addShard(ShardDescriptor shard, PartitionDescriptor.Builder partition) {
+        if (shard.getBackfill()) {
+            partition.addBackfillShards(shard);
+        } else {
+            partition.addShards(shard);
+        }
     }
 
     private ShardDescriptor getShard(long shardId) {
-        return current.getShardsList().stream()
+        return ShardTables.listAllShards(current).stream()
                 .filter(shard -> shard.getShardId() == shardId)
                 .findFirst()
                 .orElseThrow(() -> createRejection("shardId=" + shardId + " is not in the shard table"));

@@ -98,7 +98,7 @@ public final class VectorBackup implements BackupReplica {
     /** Loads the range's vectors from the cluster's own backup, also again after a restart. Call it on the replica's loop. */
     public CompletableFuture<?> prepareRebuild(boolean logHasChanges) {
         return logHasChanges || hasLoadedVectors
-                ? context.loader.apply(this, replica.getRange())
+                ? context.loader.apply(this, replica.getShard())
                 : CompletableFuture.completedFuture(true);
     }
 
@@ -126,6 +126,7 @@ public final class VectorBackup implements BackupReplica {
         ObjectChain.Builder chain = ObjectChain.newBuilder()
                 .setRange(replica.getRange())
                 .setModelIdentity(modelIdentity)
+                .setEmbedder(replica.getShard().getEmbedder())
                 .setVersion(Math.max(afterVersion, readEmbeddedVersion()));
         List<byte[]> journaledKeys = null;
         if (previous != null) {

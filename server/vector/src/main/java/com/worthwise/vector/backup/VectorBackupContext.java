@@ -1,7 +1,7 @@
 package com.worthwise.vector.backup;
 
 import com.worthwise.protocol.backup.BackupReplica;
-import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -11,11 +11,11 @@ public final class VectorBackupContext {
     private static final long JOURNAL_BYTES = 16 << 20;
 
     final AtomicLong freeJournalBytes = new AtomicLong(JOURNAL_BYTES);
-    volatile BiFunction<BackupReplica, KeyRange, CompletableFuture<Boolean>> loader =
+    volatile BiFunction<BackupReplica, ShardDescriptor, CompletableFuture<Boolean>> loader =
             (_, _) -> CompletableFuture.completedFuture(true);
 
-    /** Sets the function that loads a range's vectors from the cluster's own backup into a replica. */
-    public void setLoader(BiFunction<BackupReplica, KeyRange, CompletableFuture<Boolean>> loader) {
+    /** Sets the function that loads a shard's vectors from the cluster's own backup into a replica. */
+    public void setLoader(BiFunction<BackupReplica, ShardDescriptor, CompletableFuture<Boolean>> loader) {
         this.loader = loader;
     }
 }

@@ -68,6 +68,7 @@ public final class EmbeddingScheduler {
     private long nextLogMillis = Long.MIN_VALUE;
     private long wakeUpMillis = Long.MAX_VALUE;
     private boolean outageCheckScheduled;
+    private boolean outageReported;
 
     /** True once all calls have paused for a {@code Retry-After} that an input may have caused. */
     private boolean retryDelayObserved;
@@ -98,6 +99,10 @@ public final class EmbeddingScheduler {
     /** Returns true if a call has succeeded in the last few seconds. */
     synchronized boolean isResponsive() {
         return outageTimer.isResponsive(clock.getMonotonicMillis());
+    }
+
+    synchronized int getCallLimit() {
+        return concurrencyLimit.getLimit();
     }
 
     void submitTasks(List<EmbeddingTask> tasks) {
@@ -410,7 +415,11 @@ public final class EmbeddingScheduler {
         if (outageTimer.updateState(!queue.isEmpty() || slots.getCallCount() > 0, nowMillis)) {
             outageListeners.forEach(Runnable::run);
         }
-        metrics.embedderOutage.set(outageTimer.isAlertDue(nowMillis) ? 1 : 0);
+        if (outageReported != outageTimer.isAlertDue(nowMillis)) {
+            outageReported = !outageReported;
+            // The gauge counts the failing embedders of the node.
+            metrics.embedderOutage.addAndGet(outageReported ? 1 : -1);
+        }
         scheduleOutageCheck();
     }
 

@@ -55,6 +55,10 @@ public final class VectorSupplier {
 
     private final Queue<List<EmbeddingTask>> returnedTasks = new ConcurrentLinkedQueue<>();
     private long taskGeneration;
+
+    /** True while the replica's tasks pass the {@link BackfillGate}. Retries never do, because they have one call slot. */
+    private volatile boolean gated;
+
     private @Nullable BacklogComparison comparison;
 
     /** {@code capacity} is that of the replica's {@link PendingSet}. */
@@ -120,6 +124,12 @@ public final class VectorSupplier {
 
     /** Reads the replica's shard, owner and state again. */
     public void updatePeers() {
+        if (gated != replica.getShard().getBackfill()) {
+            gated = !gated;
+            if (!gated) {
+                context.scheduler().submitTasks(context.backfillGate().removeTasks(submittedTasks.values()));
+            }
+        }
         peers.updatePeers();
         if (comparison == null && replica.hasCaughtUp()) {
             restartComparison();
@@ -153,7 +163,7 @@ public final class VectorSupplier {
     }
 
     public void close() {
-        submittedTasks.values().forEach(context.scheduler()::withdrawTask);
+        submittedTasks.values().forEach(this::withdrawTask);
         context.scheduler().outageListeners.remove(outageListener);
         pendingSet.close();
     }
@@ -214,11 +224,26 @@ public final class VectorSupplier {
         if (!reusedVectors.isEmpty()) {
             replica.getLoop().execute(() -> context.metrics().reusedChunks.increment(sink.storeVectors(reusedVectors)));
         }
+        if (gated && !tasks.isEmpty()) {
+            context.backfillGate()
+                    .submitTasks(tasks.stream()
+                            .filter(task -> task.retryEntry == null)
+                            .toList());
+            tasks.removeIf(task -> task.retryEntry == null);
+        }
         if (!tasks.isEmpty()) {
             context.scheduler().submitTasks(tasks);
         }
         textFetcher.startRequests();
         puller.startPulls();
+    }
+
+    /** Returns false if a call for {@code task} is in flight. */
+    private boolean withdrawTask(EmbeddingTask task) {
+        if (gated) {
+            context.backfillGate().removeTasks(List.of(task));
+        }
+        return context.scheduler().withdrawTask(task);
     }
 
     private void handlePeerChange() {
@@ -231,9 +256,7 @@ public final class VectorSupplier {
                 restartComparison();
             }
             // A task in flight stays submitted, which makes a new owner wait for its vector.
-            submittedTasks
-                    .values()
-                    .removeIf(task -> context.scheduler().withdrawTask(task) && withdrawnChunks.add(task.chunk));
+            submittedTasks.values().removeIf(task -> withdrawTask(task) && withdrawnChunks.add(task.chunk));
             if (peers.isEmbedderFailing()) {
                 submittedTasks.values().stream()
                         .filter(detachedTasks::add)
@@ -301,7 +324,7 @@ public final class VectorSupplier {
             textFetcher.removeChunk(chunk);
             EmbeddingTask task = submittedTasks.remove(chunk);
             if (task != null) {
-                context.scheduler().withdrawTask(task);
+                withdrawTask(task);
             }
         }
     }
@@ -309,6 +332,9 @@ public final class VectorSupplier {
     private final class SchedulerClient implements EmbeddingTask.Client {
         @Override
         public void returnTasks(List<EmbeddingTask> tasks) {
+            if (gated) {
+                context.backfillGate().removeTasks(tasks);
+            }
             returnedTasks.add(tasks);
             storeTask.scheduleFlush();
         }

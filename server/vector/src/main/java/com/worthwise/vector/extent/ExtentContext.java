@@ -34,4 +34,11 @@ public final class ExtentContext extends SegmentContext {
         this.codec = codec;
         vectorMetrics = metrics;
     }
+
+    /** Creates a context for the vectors of another {@code codec}, with the cache and the buffers of {@code shared}. */
+    public ExtentContext(ExtentContext shared, VectorCodec codec, int indexThreshold) {
+        super(shared, new VectorFormat(codec, indexThreshold));
+        this.codec = codec;
+        vectorMetrics = shared.vectorMetrics;
+    }
 }

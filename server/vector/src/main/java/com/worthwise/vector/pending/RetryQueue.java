@@ -147,6 +147,12 @@ public final class RetryQueue {
         return rejectedCountsByWorkspace.getOrDefault(workspaceKey, 0L);
     }
 
+    public long sumRejectedCounts() {
+        return rejectedCountsByWorkspace.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     public boolean isEmpty() {
         return rejectedCountsByWorkspace.isEmpty() && provisionalCount == 0;
     }

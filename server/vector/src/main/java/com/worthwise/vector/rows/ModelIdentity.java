@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Everything that must be equal for two codes to be comparable. Each document row carries the fingerprint, so it is
  * copied with the rows.
  */
-public record ModelIdentity(String description) {
+public record ModelIdentity(String embedder, String description) {
     private static final byte[] KEY = {0};
 
-    public static ModelIdentity describeModel(String model, VectorCodec codec) {
+    public static ModelIdentity describeModel(String embedder, String model, VectorCodec codec) {
         return new ModelIdentity(
-                "model=" + model + " dimensions=" + codec.getDimensions() + " bits=" + codec.getBitsPerDimension());
+                embedder,
+                (embedder.isEmpty() ? "" : "embedder=" + embedder + " ") + "model=" + model + " dimensions="
+                        + codec.getDimensions() + " bits=" + codec.getBitsPerDimension());
     }
 
     public int getFingerprint() {

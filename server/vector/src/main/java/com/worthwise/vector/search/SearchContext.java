@@ -34,4 +34,24 @@ public record SearchContext(
         Transport transport,
         Clock clock,
         BiConsumer<String, RuntimeException> defectReporter,
-        VectorMetrics metrics) {}
+        VectorMetrics metrics) {
+    /** Returns the context of another model, which shares the caches and the threads. */
+    public SearchContext withCodec(VectorCodec otherCodec) {
+        return new SearchContext(
+                otherCodec,
+                cache,
+                cacheThreshold,
+                clusteringThreshold,
+                refinementThreshold,
+                maxErasureDelay,
+                rebuildQueue,
+                loadQueue,
+                encodingExecutor,
+                restoreExecutor,
+                disk,
+                transport,
+                clock,
+                defectReporter,
+                metrics);
+    }
+}

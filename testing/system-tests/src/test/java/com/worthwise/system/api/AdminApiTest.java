@@ -119,7 +119,7 @@ class AdminApiTest {
                         .filter(name -> !name.equals("parameters"))
                         .forEach(method -> endpoints.add(method.toUpperCase(Locale.ROOT) + " "
                                 + entry.getKey().replaceAll("\\{\\w+}", "x"))));
-        assertThat(endpoints).hasSize(30);
+        assertThat(endpoints).hasSize(31);
         for (String endpoint : endpoints) {
             String[] parts = endpoint.split(" ", -1);
             client.sendRequest(parts[0], parts[1] + "?unknown=1").requireInvalid("unknown query parameter");

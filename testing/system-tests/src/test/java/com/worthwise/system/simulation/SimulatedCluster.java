@@ -119,7 +119,7 @@ public final class SimulatedCluster implements TestCluster {
         values.put("keyword.write_buffer_size", "32KiB");
         values.putAll(overrides);
         settings = new Settings(values);
-        settings.validateAgainst(NodeSettings.ALL);
+        settings.validateAgainst(NodeSettings.listDeclarations(settings));
 
         embedder = simulation.startNode("embedder:1", Settings.DEFAULTS);
         embedder.setHttpHandler(
