@@ -14,6 +14,7 @@ import com.worthwise.runtime.rpc.NettyTransport;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.ReloadableSettings;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.runtime.timing.LoadPacer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -24,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -61,10 +63,16 @@ public final class ProcessEnvironment implements NodeEnvironment {
     private final NettyTransport transport;
     private final RelayingTransport relayingTransport;
     private final Disk disk;
-    private final EventLoop timer = new ThreadEventLoop("timer", failure -> halt("a timer task failed", failure));
+    private final LoadPacer pacer = new LoadPacer(getOwnCoreCount());
+    private final EventLoop timer =
+            new ThreadEventLoop("timer", true, pacer::getDelayNanos, failure -> halt("a timer task failed", failure));
     // A task of an event loop can block on the disk, so this pool has no limit below the number of loops.
     private final Executor loopPool = new WorkerPool(
-            Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)), timer, clock, Integer.MAX_VALUE);
+            Executors.newCachedThreadPool(new DefaultThreadFactory("loop", true)),
+            timer,
+            clock,
+            Integer.MAX_VALUE,
+            pacer::getDelayNanos);
     private final Executor commitPool = new WorkerPool(
             Executors.newCachedThreadPool(new DefaultThreadFactory("commit", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
@@ -99,6 +107,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
         transport.registerMeters(meterRegistry);
         relayingTransport = new RelayingTransport(address, transport);
         this.disk = disk;
+        sampleLoad(settings.get(RuntimeSettings.BUSY_POLL_INTERVAL));
     }
 
     /** Serves RPC and HTTP on {@code listenAddress}. */
@@ -190,7 +199,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
     @Override
     public Executor createWorkerPool(double coreShare) {
         int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
-        Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount));
+        Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount), pacer::getDelayNanos);
         return task -> pool.execute(() -> runTask(() -> WorkerContinuations.runTask(task)));
     }
 
@@ -244,10 +253,22 @@ public final class ProcessEnvironment implements NodeEnvironment {
         ProcessHalt.haltProcess(reason, cause);
     }
 
+    private void sampleLoad(Duration maxDelay) {
+        pacer.recordSample(
+                clock.getMonotonicNanos(), ProcessResources.getCpuTime().toNanos(), maxDelay);
+        timer.schedule(LoadPacer.SAMPLE_INTERVAL, () -> sampleLoad(maxDelay));
+    }
+
+    private static int getOwnCoreCount() {
+        return Math.max(
+                1,
+                Integer.getInteger(OWN_CORE_COUNT_PROPERTY, Runtime.getRuntime().availableProcessors()));
+    }
+
     /** Every thread pays for its own polls, so the defaults are the fewest that keep the node's other cores busy. */
-    private static NetworkThreads createNetworkThreads(Settings settings) {
+    private NetworkThreads createNetworkThreads(Settings settings) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        int ownCoreCount = Integer.getInteger(OWN_CORE_COUNT_PROPERTY, coreCount);
+        int ownCoreCount = getOwnCoreCount();
         int defaultThreadCount = coreCount < 4 ? 1 : Math.max(2, ownCoreCount / 4);
         int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
         int searchThreadCount = settings.get(RuntimeSettings.SEARCH_THREAD_COUNT);
@@ -255,7 +276,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
                 threadCount > 0 ? threadCount : defaultThreadCount,
                 settings.get(RuntimeSettings.POLL_INTERVAL),
                 searchThreadCount > 0 ? searchThreadCount : Math.max(1, ownCoreCount / 8),
-                settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL));
+                settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL),
+                pacer::getDelayNanos);
     }
 
     /** A search thread first reads the rest of its sockets, so that one wake-up serves all their requests. */

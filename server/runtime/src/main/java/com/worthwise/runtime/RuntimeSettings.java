@@ -48,6 +48,11 @@ public final class RuntimeSettings {
             "network.poll_interval",
             "2ms",
             "Least interval between the polls of a busy network thread. It saves CPU and delays a message by at most this long.");
+    public static final Setting<Duration> BUSY_POLL_INTERVAL = Setting.ofDuration(
+            "network.busy_poll_interval",
+            "5ms",
+            "What `network.poll_interval` grows to as the node's CPU utilization rises from 45% to 60%. Timers and workers then batch more too.");
+
     public static final Setting<Integer> SEARCH_THREAD_COUNT = Setting.ofInteger(
             "network.search_thread_count",
             0,
@@ -90,6 +95,7 @@ public final class RuntimeSettings {
             EMBEDDER_CA_FILE,
             NETWORK_THREAD_COUNT,
             POLL_INTERVAL,
+            BUSY_POLL_INTERVAL,
             SEARCH_THREAD_COUNT,
             SEARCH_POLL_INTERVAL,
             NODE_MEMORY,

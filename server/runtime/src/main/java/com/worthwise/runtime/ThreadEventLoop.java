@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class ThreadEventLoop implements EventLoop {
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
     private final boolean roundsDelays;
+    private final LongSupplier loadDelayNanos;
     private volatile @Nullable Thread thread;
 
     /** {@code failureHandler} receives every exception that escapes a task. */
@@ -35,6 +37,13 @@ public final class ThreadEventLoop implements EventLoop {
 
     /** If {@code roundsDelays} is false, each timer fires at its own time, and can cost a wake-up. */
     ThreadEventLoop(String name, boolean roundsDelays, Consumer<Throwable> failureHandler) {
+        this(name, roundsDelays, () -> 0, failureHandler);
+    }
+
+    /** Short delays are rounded to {@code loadDelayNanos} while that exceeds the usual step. */
+    ThreadEventLoop(
+            String name, boolean roundsDelays, LongSupplier loadDelayNanos, Consumer<Throwable> failureHandler) {
+        this.loadDelayNanos = loadDelayNanos;
         this.roundsDelays = roundsDelays;
         this.failureHandler = failureHandler;
         ThreadFactory threadFactory = new DefaultThreadFactory(name, true);
@@ -68,8 +77,10 @@ public final class ThreadEventLoop implements EventLoop {
     }
 
     /** Extends a delay to the next step of 2 ms, or of 10 ms if it is long, so that timers share wake-ups. */
-    private static long roundDelayNanos(long delayNanos) {
-        long stepNanos = delayNanos < LONG_DELAY_NANOS ? FINE_STEP_NANOS : COARSE_STEP_NANOS;
+    private long roundDelayNanos(long delayNanos) {
+        long stepNanos = delayNanos < LONG_DELAY_NANOS
+                ? Math.max(FINE_STEP_NANOS, loadDelayNanos.getAsLong())
+                : COARSE_STEP_NANOS;
         return delayNanos <= 0
                 ? 0
                 : delayNanos + Math.floorMod(PHASE_NANOS - (System.nanoTime() + delayNanos), stepNanos);

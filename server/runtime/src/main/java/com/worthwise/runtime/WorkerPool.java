@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class WorkerPool implements Executor {
     private final EventLoop timer;
     private final Clock clock;
     private final int maxThreadCount;
+    private final LongSupplier loadDelayNanos;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private int activeThreadCount;
     private int wakingThreadCount;
@@ -45,6 +47,12 @@ final class WorkerPool implements Executor {
 
     /** {@code threads} must give each task a thread of its own. The tasks of this pool must not throw. */
     WorkerPool(Executor threads, EventLoop timer, Clock clock, int maxThreadCount) {
+        this(threads, timer, clock, maxThreadCount, () -> 0);
+    }
+
+    /** A task may wait longer by half of {@code loadDelayNanos}, so that one thread serves what arrives in one poll. */
+    WorkerPool(Executor threads, EventLoop timer, Clock clock, int maxThreadCount, LongSupplier loadDelayNanos) {
+        this.loadDelayNanos = loadDelayNanos;
         this.threads = threads;
         this.timer = timer;
         this.clock = clock;
@@ -57,7 +65,8 @@ final class WorkerPool implements Executor {
         synchronized (this) {
             tasks.add(task);
             boolean threadNeeded = tasks.size() > activeThreadCount * QUEUED_TASKS_PER_THREAD
-                    || tasks.size() * meanTaskNanos > activeThreadCount * MAX_EXPECTED_WAIT_NANOS;
+                    || tasks.size() * meanTaskNanos
+                            > activeThreadCount * (MAX_EXPECTED_WAIT_NANOS + loadDelayNanos.getAsLong() / 2);
             newThreadCount = threadNeeded && activeThreadCount < EAGER_THREAD_COUNT ? reserveThreads(1) : 0;
             if (newThreadCount == 0 || tasks.size() > 1) {
                 scheduleCheck();
@@ -71,7 +80,9 @@ final class WorkerPool implements Executor {
             checkScheduled = true;
             long expectedStartedCount = startedCount + tasks.size();
             long earlierStartedCount = startedCount;
-            timer.schedule(MAX_QUEUE_DELAY, () -> checkProgress(earlierStartedCount, expectedStartedCount));
+            timer.schedule(
+                    MAX_QUEUE_DELAY.plusNanos(loadDelayNanos.getAsLong() / 2),
+                    () -> checkProgress(earlierStartedCount, expectedStartedCount));
         }
     }
 

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The threads on which the step of a search on its own node completes. */
 class WorkerContinuationsTest {
@@ -72,15 +74,16 @@ class WorkerContinuationsTest {
         assertThat(observedName).succeedsWithin(TIMEOUT).asString().startsWith("network-search");
     }
 
-    @Test
-    void onlyTheCallWhoseTimeoutHasPassedFails() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 250})
+    void onlyTheCallWhoseTimeoutHasPassedFails(int timeoutMillis) {
         CompletableFuture<Empty> longCall = callStep(TIMEOUT);
 
-        assertThat(callStep(Duration.ofMillis(50)))
+        assertThat(callStep(Duration.ofMillis(timeoutMillis)))
                 .failsWithin(TIMEOUT)
                 .withThrowableThat()
                 .withCauseInstanceOf(RpcException.class)
-                .withMessageContaining("within 50 ms");
+                .withMessageContaining("within " + timeoutMillis + " ms");
         assertThat(longCall).isNotDone();
     }
 

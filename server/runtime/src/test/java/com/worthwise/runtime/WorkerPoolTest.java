@@ -40,12 +40,12 @@ class WorkerPoolTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20000, 1", "2000000, 3"})
-    void wakesThreadsAtOnceOnlyIfRecentTasksWereLong(long taskNanos, int expectedWakeCount) {
+    @CsvSource({"20000, 0, 1", "2000000, 0, 3", "2000000, 40000000, 1"})
+    void wakesThreadsAtOnceOnlyIfRecentTasksWereLong(long taskNanos, long loadDelayNanos, int expectedWakeCount) {
         timer.close();
         Queue<Runnable> wokenThreads = new ArrayDeque<>();
         ManualClock clock = new ManualClock();
-        WorkerPool manualPool = new WorkerPool(wokenThreads::add, timer, clock, 3);
+        WorkerPool manualPool = new WorkerPool(wokenThreads::add, timer, clock, 3, () -> loadDelayNanos);
         for (int index = 0; index < 100; index++) {
             manualPool.execute(() -> clock.nowNanos += taskNanos);
             wokenThreads.remove().run();

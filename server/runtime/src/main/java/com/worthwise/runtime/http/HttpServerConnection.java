@@ -376,7 +376,8 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private boolean isExcessRequest(ChannelHandlerContext context) {
         long nowMillis = getNowMillis();
         if (load.startProbe(nowMillis)) {
-            server.scheduleProbe(context.executor(), () -> load.finishProbe(getNowMillis()));
+            server.scheduleProbe(
+                    context.executor(), load.getProbeIntervalMillis(), () -> load.finishProbe(getNowMillis()));
         }
         return load.countRequest(nowMillis);
     }

@@ -114,13 +114,12 @@ public final class HttpServerConnections {
         channels.close().awaitUninterruptibly(timeout.toMillis());
     }
 
-    /** Runs {@code probe} on {@code thread} after the probe interval. It is late if a search thread is late, too. */
-    void scheduleProbe(EventExecutor thread, Runnable probe) {
+    /** Runs {@code probe} on {@code thread} after {@code delayMillis}. It is late if a search thread is late, too. */
+    void scheduleProbe(EventExecutor thread, long delayMillis, Runnable probe) {
         if (searchThreads == null) {
-            thread.schedule(probe, ThreadLoad.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            thread.schedule(probe, delayMillis, TimeUnit.MILLISECONDS);
         } else {
-            searchThreads.schedule(
-                    () -> thread.execute(probe), ThreadLoad.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            searchThreads.schedule(() -> thread.execute(probe), delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -9,7 +9,10 @@ package com.worthwise.runtime.http;
  * each pass over the sockets short. That ends with a second in which few were.
  */
 final class ThreadLoad {
-    static final long PROBE_INTERVAL_MILLIS = 5;
+    private static final long PROBE_INTERVAL_MILLIS = 5;
+
+    /** The interval while probes are punctual. A probe costs up to three wake-ups. */
+    private static final long RELAXED_PROBE_INTERVAL_MILLIS = 25;
 
     /** A thread that wakes reads its sockets before it runs a due probe, so an overdue probe alone is no excess. */
     private static final long MAX_OVERDUE_SERVICE_MILLIS = 10;
@@ -28,6 +31,7 @@ final class ThreadLoad {
     private static final long CRITICAL_PROBE_MILLIS = 500;
 
     private boolean probePending;
+    private boolean punctual;
     private long probeDueMillis;
     private long serviceEndMillis;
     private int lateProbeCount;
@@ -36,7 +40,7 @@ final class ThreadLoad {
     private int requestCount;
     private int excessCount;
 
-    /** Returns true if the caller must call {@link #finishProbe} after {@link #PROBE_INTERVAL_MILLIS}. */
+    /** Returns true if the caller must call {@link #finishProbe} after {@link #getProbeIntervalMillis}. */
     boolean startProbe(long nowMillis) {
         if (probePending) {
             return false;
@@ -46,12 +50,17 @@ final class ThreadLoad {
         }
         probePending = true;
         serviceEndMillis = Long.MAX_VALUE;
-        probeDueMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        probeDueMillis = nowMillis + getProbeIntervalMillis();
         return true;
+    }
+
+    long getProbeIntervalMillis() {
+        return punctual && !overloaded ? RELAXED_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
     }
 
     void finishProbe(long nowMillis) {
         probePending = false;
+        punctual = nowMillis - probeDueMillis <= MAX_OVERDUE_SERVICE_MILLIS;
         if (overloaded) {
             if (nowMillis - periodStartMillis >= OBSERVATION_MILLIS) {
                 overloaded = needsRefusals(nowMillis) && 100L * excessCount >= (long) MIN_EXCESS_PERCENT * requestCount;

@@ -63,6 +63,9 @@ public record MemoryPlan(
     /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
     private static final long MINIMAL_NODE_BYTES = 1400 * MIB;
 
+    /** From this size on, the heap and the compiled code are on huge pages. A smaller node has no cache to give up for their padding. */
+    private static final long HUGE_PAGE_NODE_BYTES = 1152 * MIB;
+
     /** Returns the plan of this process, whose heap is already fixed. */
     public static MemoryPlan forProcess(Settings settings, Set<OffHeapBudget> offHeapBudgets, boolean vectorOnly) {
         return new MemoryPlan(
@@ -122,6 +125,8 @@ public record MemoryPlan(
         if (minimal) {
             // Otherwise each thread keeps a native buffer of the size of its largest read or write.
             options.add("-Djdk.nio.maxCachedBufferSize=32768");
+        }
+        if (totalBytes < HUGE_PAGE_NODE_BYTES) {
             options.add("-XX:-UseTransparentHugePages");
         }
         if (totalBytes < CORE_LIMIT_NODE_BYTES && coreCount > LIMITED_CORE_COUNT) {

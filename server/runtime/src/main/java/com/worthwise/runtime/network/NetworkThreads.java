@@ -34,6 +34,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Netty event loops of a process, on epoll where it is available. */
@@ -71,14 +72,21 @@ public final class NetworkThreads implements AutoCloseable {
 
     /** Under load, each thread polls at most once in {@code pollInterval}. */
     public NetworkThreads(int threadCount, Duration pollInterval) {
-        this(threadCount, pollInterval, 1, pollInterval);
+        this(threadCount, pollInterval, 1, pollInterval, () -> 0);
     }
 
-    public NetworkThreads(int threadCount, Duration pollInterval, int searchThreadCount, Duration searchPollInterval) {
-        group = createGroup("network", threadCount, pollInterval);
-        priorityGroup = createGroup("network-priority", 1, pollInterval);
-        commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 2), Duration.ZERO);
-        searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval);
+    /** {@code loadDelayNanos} lengthens the intervals of a busy node. Pacing the search threads too saved no CPU. */
+    public NetworkThreads(
+            int threadCount,
+            Duration pollInterval,
+            int searchThreadCount,
+            Duration searchPollInterval,
+            LongSupplier loadDelayNanos) {
+        long pollNanos = pollInterval.toNanos();
+        group = createGroup("network", threadCount, () -> Math.max(pollNanos, loadDelayNanos.getAsLong()));
+        priorityGroup = createGroup("network-priority", 1, () -> pollNanos);
+        commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 2), () -> loadDelayNanos.getAsLong() / 2);
+        searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval::toNanos);
     }
 
     public EventLoopGroup getGroup() {
@@ -95,7 +103,7 @@ public final class NetworkThreads implements AutoCloseable {
         return searchGroup;
     }
 
-    /** Returns the loops for writes and Raft messages. These are batched already, so their polls are not paced. */
+    /** Returns the loops for writes and Raft messages. These are batched already, so only a busy node paces their polls. */
     public EventLoopGroup getCommitGroup() {
         return commitGroup;
     }
@@ -164,12 +172,12 @@ public final class NetworkThreads implements AutoCloseable {
         searchGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
-    private static EventLoopGroup createGroup(String name, int threadCount, Duration pollInterval) {
+    private static EventLoopGroup createGroup(String name, int threadCount, LongSupplier pollIntervalNanos) {
         IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(name, true),
-                executor -> new PacedIoHandler(handlers.newHandler(executor), pollInterval)) {
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos)) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
                 return new SingleThreadIoEventLoop(

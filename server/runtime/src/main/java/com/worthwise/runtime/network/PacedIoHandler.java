@@ -4,8 +4,8 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Limits how often a network thread polls, as a network card coalesces interrupts. While the thread sleeps between two
@@ -18,19 +18,21 @@ final class PacedIoHandler implements IoHandler {
     private static final int BURST_POLL_COUNT = 32;
 
     private final IoHandler delegate;
-    private final long intervalNanos;
+    private final LongSupplier intervalSource;
     private long nextPollNanos = System.nanoTime();
 
-    PacedIoHandler(IoHandler delegate, Duration interval) {
+    /** {@code intervalSource} returns the current interval in nanoseconds. */
+    PacedIoHandler(IoHandler delegate, LongSupplier intervalSource) {
         this.delegate = delegate;
-        intervalNanos = interval.toNanos();
+        this.intervalSource = intervalSource;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        long nowNanos = System.nanoTime();
-        if (context.canBlock()) {
-            if (intervalNanos > 0 && nextPollNanos - nowNanos > 0) {
+        long intervalNanos = intervalSource.getAsLong();
+        if (intervalNanos > 0 && context.canBlock()) {
+            long nowNanos = System.nanoTime();
+            if (nextPollNanos - nowNanos > 0) {
                 // Polling on multiples of the interval makes the threads of a machine wake together.
                 LockSupport.parkNanos(intervalNanos - Math.floorMod(nowNanos, intervalNanos));
             }

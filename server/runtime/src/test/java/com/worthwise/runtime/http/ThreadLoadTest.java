@@ -72,7 +72,7 @@ final class ThreadLoadTest {
             }
             for (int index = 0; index < requestCount; index++) {
                 if (load.startProbe(nowMillis)) {
-                    probeDueMillis = nowMillis + ThreadLoad.PROBE_INTERVAL_MILLIS;
+                    probeDueMillis = nowMillis + load.getProbeIntervalMillis();
                 }
                 if (load.countRequest(nowMillis)) {
                     refusedCount++;
