@@ -72,6 +72,37 @@ def test_limits_and_top_workspaces():
         assert workspace_id in [entry["workspace_id"] for entry in top["workspaces"]]
 
 
+def test_filter_context_and_diagnosis():
+    workspace_id, text = str(uuid.uuid4()), "alpha " * 130 + "\n\n" + "omega " * 129 + "omega"
+    in_tree = {"$or": [{"path": {"prefix": "/eng/"}}, {"$not": {"path": {"exists": True}}}]}
+    with connect_client(WorthwiseClient) as client:
+        for name, path in [("a", "/eng/a"), ("b", "/hr/b"), ("c", None)]:
+            version = client.put_document(workspace_id, name, text=text, attributes={"path": path})["version"]
+        listed = client.list_documents(workspace_id, filter=in_tree, page_size=1)
+        assert sorted(entry["document_id"] for entry in listed) == ["a", "c"]
+
+        response = client.search_workspace(
+            workspace_id,
+            query="omega",
+            top_k=1,
+            filter=in_tree,
+            document_ids=["a", "b"],
+            context_chunks=1,
+            explain_document_id="b",
+            min_version=version,
+            timeout_ms=30_000,
+            request_id="r-1",
+        )
+        assert [(hit["document_id"], hit["context"]["text"]) for hit in response["hits"]] == [("a", text)]
+        assert (response["explanation"]["reason"], response["request_id"]) == ("filter", "r-1")
+        assert list(response["server_timing"]) == ["queue", "embed", "scan", "check", "join"]
+        with pytest.raises(WorthwiseError) as failure:
+            client.search_workspace(workspace_id, query="omega", context_chunks=6, request_id="r-2")
+        assert failure.value.request_id == "r-2"
+        with pytest.raises(ValueError, match="X-Request-Id"):
+            client.search_workspace(workspace_id, query="omega", request_id="two\nlines")
+
+
 def test_administration():
     workspace_id = str(uuid.uuid4())
     with connect_client(WorthwiseClient) as client:

@@ -7,10 +7,12 @@ import type {
   Document,
   DocumentEntry,
   DocumentRecord,
+  Filter,
   PatchFields,
   PutFields,
   SearchRequest,
   SearchResponse,
+  TraceHeaders,
   Workspace,
   WorkspaceEntry,
   WriteCondition,
@@ -73,6 +75,11 @@ export class WorthwiseClient {
     return this.#listEntries(`${formatWorkspacePath(workspaceId)}/documents`, "documents", pageSize);
   }
 
+  /** Yields the documents that pass `filter`, whatever their readers. */
+  listMatchingDocuments(workspaceId: string, filter: Filter, pageSize = 1000): AsyncGenerator<DocumentEntry> {
+    return this.#listEntries(`${formatWorkspacePath(workspaceId)}/list`, "documents", pageSize, filter);
+  }
+
   /** Yields every whole document and tombstone. A `restore` operation of `writeBatch` takes them. */
   listRecords(workspaceId: string, limit = 1000): AsyncGenerator<DocumentRecord> {
     return this.#listEntries(`${formatWorkspacePath(workspaceId)}/records`, "records", limit);
@@ -103,15 +110,26 @@ export class WorthwiseClient {
     return this.#gateways.sendRequest({ method: "DELETE", path: formatWorkspacePath(workspaceId), effect: "write" });
   }
 
-  async searchWorkspace(workspaceId: string, request: SearchRequest): Promise<SearchResponse> {
+  async searchWorkspace(
+    workspaceId: string,
+    request: SearchRequest,
+    trace: TraceHeaders = {},
+  ): Promise<SearchResponse> {
     const path = `${formatWorkspacePath(workspaceId)}/search`;
-    return this.#gateways.sendRequest({
+    const { value: response, headers } = await this.#gateways.sendUntilSuccess<SearchResponse>({
       method: "POST",
       path,
       effect: "read",
       body: encodeJson(request),
+      headers: encodeTrace(trace),
       serverWaitMs: request.timeout_ms,
     });
+    const requestId = headers.get("X-Request-Id");
+    if (requestId !== null) response.request_id = requestId;
+    const phases = [...(headers.get("Server-Timing") ?? "").matchAll(/(\w+);dur=(\d+(?:\.\d+)?)/g)];
+    if (phases.length > 0)
+      response.server_timing = Object.fromEntries(phases.map(([, name, ms]) => [name, Number(ms)]));
+    return response;
   }
 
   async #writeDocument<T>(
@@ -140,14 +158,23 @@ export class WorthwiseClient {
     }
   }
 
-  async *#listEntries<T, F extends string>(path: string, fieldName: F, limit: number): AsyncGenerator<T> {
+  async *#listEntries<T, F extends string>(
+    path: string,
+    fieldName: F,
+    limit: number,
+    filter?: Filter,
+  ): AsyncGenerator<T> {
     let cursor: string | null = null;
     let firstDeletedVersion: number | undefined;
     do {
       const listing: Record<F, T[]> & { next_cursor: string | null; deleted_version?: number } =
         await this.#gateways.sendRequest({
-          method: "GET",
-          path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
+          ...(filter === undefined
+            ? {
+                method: "GET",
+                path: `${path}?limit=${limit}${cursor === null ? "" : `&cursor=${encodeURIComponent(cursor)}`}`,
+              }
+            : { method: "POST", path, body: encodeJson({ filter, limit, cursor: cursor ?? undefined }) }),
           effect: "read",
           keepsNumberNotation: true,
         });
@@ -175,6 +202,19 @@ export class WorthwiseClient {
       throw error;
     }
   }
+}
+
+/** `fetch` reports an invalid header as a failed request, which would be retried. */
+function encodeTrace({ requestId, traceparent }: TraceHeaders): Record<string, string> {
+  const headers: Record<string, string> = {};
+  for (const [name, value] of Object.entries({ "X-Request-Id": requestId, traceparent })) {
+    if (value === undefined) continue;
+    if (!/^[!-~]{1,200}$/.test(value)) {
+      throw new RangeError(`invalid ${name} ${JSON.stringify(value)}: expected 1 to 200 visible ASCII characters`);
+    }
+    headers[name] = value;
+  }
+  return headers;
 }
 
 function formatWorkspacePath(workspaceId: string): string {

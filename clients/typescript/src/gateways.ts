@@ -18,7 +18,11 @@ export interface ClientOptions {
 export class WorthwiseError extends Error {
   override readonly name = "WorthwiseError";
 
-  constructor(readonly problem: Problem) {
+  /** `requestId` is the `X-Request-Id` of the last attempt, if that got a response. */
+  constructor(
+    readonly problem: Problem,
+    readonly requestId?: string,
+  ) {
     super(`${problem.detail} (${problem.status} ${problem.code})`);
   }
 }
@@ -35,14 +39,15 @@ export interface ApiRequest {
   effect: Effect;
   body?: string;
   ifVersion?: number;
+  headers?: Record<string, string>;
   keepsNumberNotation?: boolean;
   /** How long the server may hold the request, which is added to the request timeout. */
   serverWaitMs?: number;
 }
 
 export type Attempt<T> =
-  | { value: T; retryAfterMs: number }
-  | { problem: Problem; retryAfterMs?: number; permanent?: boolean; timedOut?: boolean };
+  | { value: T; retryAfterMs: number; headers: Headers }
+  | { problem: Problem; retryAfterMs?: number; permanent?: boolean; timedOut?: boolean; headers?: Headers };
 
 const AVOIDANCE_PERIOD_MS = 5000;
 const SLOW_FAILURE_MS = 1000;
@@ -208,13 +213,21 @@ export class GatewayPool {
 
   /** Sends `request` until it succeeds or no retry is permitted. */
   async sendRequest<T>(request: ApiRequest): Promise<T> {
+    return (await this.sendUntilSuccess<T>(request)).value;
+  }
+
+  /** The same, but the result has the headers of the response too. */
+  async sendUntilSuccess<T>(request: ApiRequest): Promise<{ value: T; headers: Headers }> {
     const backoff = this.createBackoff();
     for (let mayHaveApplied = false; ;) {
       const attempt = await this.sendOnce<T>(request, backoff);
-      if ("value" in attempt) return attempt.value;
+      if ("value" in attempt) return attempt;
       const retry = !attempt.permanent && isRetrySafe(attempt.problem, request.effect);
       if (!retry || !(await backoff.sleepBeforeRetry(attempt.retryAfterMs))) {
-        throw new WorthwiseError(mayHaveApplied ? describeFailedResend(attempt.problem) : attempt.problem);
+        throw new WorthwiseError(
+          mayHaveApplied ? describeFailedResend(attempt.problem) : attempt.problem,
+          attempt.headers?.get("X-Request-Id") ?? undefined,
+        );
       }
       mayHaveApplied ||= request.effect !== "read" && isOutcomeUnknown(attempt.problem);
     }
@@ -269,7 +282,7 @@ export class GatewayPool {
   }
 
   async #sendTo<T>(url: string, request: ApiRequest, timeoutMs: number): Promise<Attempt<T>> {
-    const headers: Record<string, string> = { Authorization: `Bearer ${this.#options.apiKey}` };
+    const headers: Record<string, string> = { ...request.headers, Authorization: `Bearer ${this.#options.apiKey}` };
     if (request.body !== undefined) headers["Content-Type"] = "application/json";
     if (request.ifVersion !== undefined) headers["If-Match"] = `"${request.ifVersion}"`;
     const response = await fetch(url + request.path, {
@@ -287,10 +300,11 @@ export class GatewayPool {
       return {
         value: response.status === 204 ? (undefined as T) : decodeJson<T>(text, request.keepsNumberNotation),
         retryAfterMs,
+        headers: response.headers,
       };
     if (response.headers.get("Content-Type")?.startsWith("application/problem+json")) {
       const problem = parseGatewayProblem(response.status, text);
-      if (problem) return { problem, retryAfterMs };
+      if (problem) return { problem, retryAfterMs, headers: response.headers };
     }
     // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
     const { status } = response;
@@ -299,6 +313,6 @@ export class GatewayPool {
       status >= 500
         ? describeLostResponse(request.effect, detail)
         : { status, code: "unexpected_response", detail, retryable: status === 429 };
-    return { problem, retryAfterMs };
+    return { problem, retryAfterMs, headers: response.headers };
   }
 }

@@ -122,7 +122,26 @@ export interface Workspace {
 type Scalar = string | number | NumberLiteral | boolean;
 
 export type Condition =
-  Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number | NumberLiteral>>;
+  | Scalar
+  | Scalar[]
+  | (Partial<Record<"gt" | "gte" | "lt" | "lte", string | number | NumberLiteral>> & {
+      prefix?: string;
+      exists?: boolean;
+    });
+
+/** Conditions by attribute name, and operators, all of which must hold. */
+export interface Filter {
+  $and?: Filter[];
+  $or?: Filter[];
+  $not?: Filter;
+  [attributeName: string]: Condition | Filter | Filter[] | undefined;
+}
+
+/** The gateway logs these headers with a slow search, and passes them to the embedder. */
+export interface TraceHeaders {
+  requestId?: string;
+  traceparent?: string;
+}
 
 export type SearchMode = "vector" | "keyword" | "hybrid";
 
@@ -135,7 +154,10 @@ export type SearchRequest = (
   top_k?: number;
   max_hits_per_document?: number;
   principals?: string[];
-  filter?: Record<string, Condition>;
+  filter?: Filter;
+  document_ids?: string[];
+  context_chunks?: number;
+  explain_document_id?: string;
   min_version?: number;
   exact?: boolean;
   timeout_ms?: number;
@@ -147,12 +169,31 @@ export interface Hit extends Chunk {
   title: string;
   attributes: Attributes;
   score: number;
+  /** With `context_chunks`: the text around the hit, at the hit's version. */
+  context?: { start_byte: number; text: string };
+}
+
+export interface Explanation {
+  reason: "absent" | "readers" | "filter" | "pending" | "rejected" | "outranked" | "returned";
+  detail: string;
+  version?: number;
+  /** The deletion of the document or of its workspace. */
+  deleted_version?: number;
+  chunk_count?: number;
+  /** Absent, like `rejected_chunk_count`, unless the vector store has answered for `version`. */
+  pending_chunk_count?: number;
+  rejected_chunk_count?: number;
 }
 
 export interface SearchResponse {
   hits: Hit[];
   freshness: Freshness;
   partial: boolean;
+  explanation?: Explanation;
+  /** The header `X-Request-Id`. */
+  request_id?: string;
+  /** The header `Server-Timing`: the milliseconds of each phase. */
+  server_timing?: Record<string, number>;
 }
 
 export type Store = "log" | "text" | "metadata" | "vector";

@@ -92,6 +92,38 @@ test("orders a patch, copies the records of a workspace and lists the copy", asy
   assert.deepEqual(entries, [{ workspace_id: copyId, state: "live", document_count: 1, chunk_count: 1 }]);
 });
 
+test("filters, lists, explains and times", async () => {
+  const [workspaceId, text] = [randomUUID(), `${"alpha ".repeat(130)}\n\n${"omega ".repeat(129)}omega`];
+  const filter = { $or: [{ path: { prefix: "/eng/" } }, { $not: { path: { exists: true } } }] };
+  await client.putDocument(workspaceId, "a", { text, attributes: { path: "/eng/a" } });
+  await client.putDocument(workspaceId, "b", { text, attributes: { path: "/hr/b" } });
+  const { version } = await client.putDocument(workspaceId, "c", { text });
+  const listedIds = [];
+  for await (const entry of client.listMatchingDocuments(workspaceId, filter, 1)) listedIds.push(entry.document_id);
+  assert.deepEqual(listedIds.sort(), ["a", "c"]);
+
+  const request = {
+    query: "omega",
+    top_k: 1,
+    filter,
+    document_ids: ["a", "b"],
+    explain_document_id: "b",
+    min_version: version,
+    timeout_ms: TIMEOUT_MS,
+  };
+  const response = await client.searchWorkspace(workspaceId, { ...request, context_chunks: 1 }, { requestId: "r-1" });
+  assert.deepEqual(
+    response.hits.map((hit) => [hit.document_id, hit.context?.text]),
+    [["a", text]],
+  );
+  assert.deepEqual([response.explanation?.reason, response.request_id], ["filter", "r-1"]);
+  assert.deepEqual(Object.keys(response.server_timing ?? {}), ["queue", "embed", "scan", "check", "join"]);
+  await assert.rejects(client.searchWorkspace(workspaceId, { ...request, context_chunks: 6 }, { requestId: "r-2" }), {
+    requestId: "r-2",
+  });
+  await assert.rejects(client.searchWorkspace(workspaceId, request, { requestId: "two\nlines" }), RangeError);
+});
+
 test("creates, lists and revokes a key", async () => {
   const { key_id: keyId } = await client.admin.createKey({ name: "test", scopes: ["read"] });
   await client.admin.revokeKey(keyId);

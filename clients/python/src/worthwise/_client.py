@@ -1,6 +1,7 @@
 """The asynchronous client, which has all the logic. The synchronous one runs it on a thread."""
 
 import os
+import re
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any, Self, Unpack, cast
 from urllib.parse import urlencode
@@ -16,6 +17,7 @@ from worthwise.types import (
     Document,
     DocumentEntry,
     DocumentRecord,
+    Filter,
     PatchFields,
     Problem,
     PutFields,
@@ -79,8 +81,12 @@ class AsyncWorthwiseClient:
         """Returns None if the document is absent. Raises status 410 in a deleted workspace."""
         return cast(Document | None, await self._read_if_present(_format_document_path(workspace_id, document_id)))
 
-    def list_documents(self, workspace_id: str, *, page_size: int = 1000) -> AsyncIterator[DocumentEntry]:
-        return self._list_entries(f"{_format_workspace_path(workspace_id)}/documents", "documents", page_size)
+    def list_documents(
+        self, workspace_id: str, *, filter: Filter | None = None, page_size: int = 1000
+    ) -> AsyncIterator[DocumentEntry]:
+        """Yields every live document, or those that pass `filter`, whatever their readers."""
+        path = f"{_format_workspace_path(workspace_id)}/{'documents' if filter is None else 'list'}"
+        return self._list_entries(path, "documents", page_size, filter)
 
     def list_records(self, workspace_id: str, *, page_size: int = 1000) -> AsyncIterator[DocumentRecord]:
         """Yields every whole document and tombstone. A `restore` operation of `write_batch` takes them."""
@@ -105,11 +111,27 @@ class AsyncWorthwiseClient:
         request = ApiRequest("DELETE", _format_workspace_path(workspace_id), Effect.WRITE)
         return cast(WriteResult, await self._gateways.send_request(request))
 
-    async def search_workspace(self, workspace_id: str, **fields: Unpack[SearchRequest]) -> SearchResponse:
+    async def search_workspace(
+        self,
+        workspace_id: str,
+        *,
+        request_id: str | None = None,
+        traceparent: str | None = None,
+        **fields: Unpack[SearchRequest],
+    ) -> SearchResponse:
+        """The gateway logs `request_id` and `traceparent` with a slow search, and passes them to the embedder."""
+        trace = {"X-Request-Id": request_id, "traceparent": traceparent}
+        headers = {name: _require_header_value(name, value) for name, value in trace.items() if value is not None}
         path = f"{_format_workspace_path(workspace_id)}/search"
         server_wait = (fields.get("timeout_ms") or 0) / 1000
-        request = ApiRequest("POST", path, Effect.READ, encode_json(fields), server_wait=server_wait)
-        return cast(SearchResponse, await self._gateways.send_request(request))
+        request = ApiRequest("POST", path, Effect.READ, encode_json(fields), server_wait=server_wait, headers=headers)
+        attempt = await self._gateways.send_until_success(request)
+        response = cast(SearchResponse, attempt.value)
+        if "X-Request-Id" in attempt.headers:
+            response["request_id"] = attempt.headers["X-Request-Id"]
+        if phases := re.findall(r"(\w+);dur=(\d+(?:\.\d+)?)", attempt.headers.get("Server-Timing", "")):
+            response["server_timing"] = {name: float(milliseconds) for name, milliseconds in phases}
+        return response
 
     async def _write_document(
         self, method: str, workspace_id: str, document_id: str, fields: Mapping[str, Any]
@@ -132,11 +154,16 @@ class AsyncWorthwiseClient:
                 if deleted_version == sent_version:
                     raise
 
-    async def _list_entries(self, path: str, field_name: str, page_size: int) -> AsyncIterator[Any]:
+    async def _list_entries(
+        self, path: str, field_name: str, page_size: int, conditions: Filter | None = None
+    ) -> AsyncIterator[Any]:
         parameters: dict[str, object] = {"limit": page_size}
         first_deleted_version = None
         while True:
-            request = ApiRequest("GET", f"{path}?{urlencode(parameters)}", Effect.READ, keep_notation=True)
+            if conditions is None:
+                request = ApiRequest("GET", f"{path}?{urlencode(parameters)}", Effect.READ, keep_notation=True)
+            else:
+                request = ApiRequest("POST", path, Effect.READ, encode_json(parameters | {"filter": conditions}))
             listing = await self._gateways.send_request(request)
             deleted_version = listing.get("deleted_version", 0)
             if first_deleted_version not in (None, deleted_version):
@@ -158,6 +185,13 @@ class AsyncWorthwiseClient:
             if error.code == "not_found":
                 return None
             raise
+
+
+def _require_header_value(name: str, value: str) -> str:
+    """httpx reports an invalid header as a failure of the connection, which would be retried."""
+    if not re.fullmatch(r"[!-~]{1,200}", value):
+        raise ValueError(f"invalid {name} {value!r}: expected 1 to 200 visible ASCII characters")
+    return value
 
 
 def _format_workspace_path(workspace_id: str) -> str:

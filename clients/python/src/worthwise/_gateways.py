@@ -5,8 +5,8 @@ import os
 import re
 import ssl
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote
 
@@ -40,6 +40,7 @@ class ApiRequest:
     keep_notation: bool = False
     # The seconds for which the server may hold the request. They are added to the request timeout.
     server_wait: float = 0
+    headers: Mapping[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class Attempt:
     retry_after: float = 0
     permanent: bool = False
     timed_out: bool = False
+    headers: Mapping[str, str] = field(default_factory=dict)
 
 
 def encode_id(identifier: str) -> str:
@@ -99,16 +101,23 @@ class GatewayPool:
 
     async def send_request(self, request: ApiRequest) -> Any:
         """Sends `request` until it succeeds or no retry is permitted."""
+        return (await self.send_until_success(request)).value
+
+    async def send_until_success(self, request: ApiRequest) -> Attempt:
+        """The same, but returns the successful attempt, which has the headers of the response."""
         backoff = self.create_backoff()
         may_have_applied = False
         while True:
             attempt = await self.send_once(request, backoff)
             problem = attempt.problem
             if problem is None:
-                return attempt.value
+                return attempt
             can_retry = not attempt.permanent and is_retry_safe(problem, request.effect)
             if not (can_retry and await backoff.sleep_before_retry(attempt.retry_after)):
-                raise WorthwiseError(describe_failed_resend(problem) if may_have_applied else problem)
+                raise WorthwiseError(
+                    describe_failed_resend(problem) if may_have_applied else problem,
+                    attempt.headers.get("X-Request-Id"),
+                )
             may_have_applied |= request.effect is not Effect.READ and is_outcome_unknown(problem)
 
     async def send_once(self, request: ApiRequest, backoff: Backoff) -> Attempt:
@@ -163,7 +172,9 @@ class GatewayPool:
             nonlocal sending_started
             sending_started |= name.endswith("send_request_headers.started")
 
-        headers = {} if request.body is None else {"Content-Type": "application/json"}
+        headers = dict(request.headers)
+        if request.body is not None:
+            headers["Content-Type"] = "application/json"
         if request.if_version is not None:
             headers["If-Match"] = f'"{request.if_version}"'
         try:
@@ -188,7 +199,7 @@ def _decode_response(url: str, request: ApiRequest, response: httpx.Response) ->
     retry_after = int(retry_after_header) if retry_after_header.isdecimal() else 0
     if response.is_success:
         value = None if status == 204 else decode_json(response.content, request.keep_notation)
-        return Attempt(value=value, retry_after=retry_after)
+        return Attempt(value=value, retry_after=retry_after, headers=response.headers)
     problem = None
     if response.headers.get("Content-Type", "").startswith("application/problem+json"):
         problem = parse_gateway_problem(status, response.content)
@@ -200,4 +211,4 @@ def _decode_response(url: str, request: ApiRequest, response: httpx.Response) ->
             if status >= 500
             else Problem(status=status, code="unexpected_response", detail=detail, retryable=status == 429)
         )
-    return Attempt(problem=problem, retry_after=retry_after)
+    return Attempt(problem=problem, retry_after=retry_after, headers=response.headers)

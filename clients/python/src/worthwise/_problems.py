@@ -11,8 +11,10 @@ from worthwise.types import Problem
 class WorthwiseError(Exception):
     """A request failed after all permitted retries. A network failure has status 503 or 504, like the API's own."""
 
-    def __init__(self, problem: Problem) -> None:
+    def __init__(self, problem: Problem, request_id: str | None = None) -> None:
         super().__init__(problem)
+        # The X-Request-Id of the last attempt, or None if that got no response.
+        self.request_id = request_id
         self.problem = problem
         self.status = problem["status"]
         self.code = problem["code"]

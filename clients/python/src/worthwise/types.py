@@ -137,7 +137,8 @@ class WorkspaceEntry(TypedDict):
 
 
 Condition = Scalar | Sequence[Scalar] | Mapping[str, Scalar]
-Filter = Mapping[str, Condition]
+# The keys are attribute names, "$and" and "$or" with a sequence of filters, and "$not" with one.
+Filter = Mapping[str, "Condition | Filter | Sequence[Filter]"]
 
 
 class SearchRequest(TypedDict, total=False):
@@ -149,9 +150,31 @@ class SearchRequest(TypedDict, total=False):
     max_hits_per_document: int
     principals: list[str]
     filter: Filter
+    document_ids: list[str]
+    context_chunks: int
+    explain_document_id: str
     min_version: int
     exact: bool
     timeout_ms: int
+
+
+class Context(TypedDict):
+    """The text around a hit, at the hit's version."""
+
+    start_byte: int
+    text: str
+
+
+class Explanation(TypedDict, total=False):
+    reason: Required[Literal["absent", "readers", "filter", "pending", "rejected", "outranked", "returned"]]
+    detail: Required[str]
+    version: int
+    # The deletion of the document or of its workspace.
+    deleted_version: int
+    chunk_count: int
+    # These two are absent unless the vector store has answered for the version.
+    pending_chunk_count: int
+    rejected_chunk_count: int
 
 
 class Hit(Chunk):
@@ -160,12 +183,17 @@ class Hit(Chunk):
     title: str
     attributes: dict[str, AttributeValue]
     score: float
+    context: NotRequired[Context]
 
 
 class SearchResponse(TypedDict):
     hits: list[Hit]
     freshness: Freshness
     partial: bool
+    explanation: NotRequired[Explanation]
+    # The headers X-Request-Id and Server-Timing, with the milliseconds of each phase. A proxy can remove them.
+    request_id: NotRequired[str]
+    server_timing: NotRequired[dict[str, float]]
 
 
 class NodeStatus(TypedDict):

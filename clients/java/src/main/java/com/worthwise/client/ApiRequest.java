@@ -16,7 +16,18 @@ record ApiRequest(
         byte @Nullable [] body,
         @Nullable Long ifVersion,
         Effect effect,
-        Duration serverWait) {
+        Duration serverWait,
+        TraceHeaders trace) {
+    ApiRequest(
+            String method,
+            String path,
+            byte @Nullable [] body,
+            @Nullable Long ifVersion,
+            Effect effect,
+            Duration serverWait) {
+        this(method, path, body, ifVersion, effect, serverWait, TraceHeaders.NONE);
+    }
+
     /** Determines what may be resent after an unknown outcome. */
     enum Effect {
         READ,
@@ -42,7 +53,7 @@ record ApiRequest(
     }
 
     ApiRequest withEffect(Effect newEffect) {
-        return new ApiRequest(method, path, body, ifVersion, newEffect, serverWait);
+        return new ApiRequest(method, path, body, ifVersion, newEffect, serverWait, trace);
     }
 
     /** Percent-encodes a path segment or query value. */

@@ -9,6 +9,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,9 +41,15 @@ final class GatewayPool implements AutoCloseable {
             @Nullable T value,
             @Nullable Problem problem,
             Duration retryAfter,
-            @Nullable Exception cause) {
+            @Nullable Exception cause,
+            HttpHeaders headers) {
         static <T> Attempt<T> ofFailure(Problem problem, @Nullable Exception cause) {
-            return new Attempt<>(null, problem, Duration.ZERO, cause);
+            return new Attempt<>(null, problem, Duration.ZERO, cause, HttpHeaders.of(Map.of(), (_, _) -> true));
+        }
+
+        @Nullable
+        String findRequestId() {
+            return headers.firstValue(TraceHeaders.REQUEST_ID).orElse(null);
         }
 
         /** Returns whether the failure is one of configuration, which no retry can fix. */
@@ -97,17 +105,25 @@ final class GatewayPool implements AutoCloseable {
 
     /** Sends {@code request} until it succeeds or no retry is permitted. */
     <T> T sendRequest(ApiRequest request, Class<T> responseType) {
+        return Objects.requireNonNull(sendUntilSuccess(request, responseType).value());
+    }
+
+    /** The same, but returns the successful attempt, which has the headers of the response. */
+    <T> Attempt<T> sendUntilSuccess(ApiRequest request, Class<T> responseType) {
         Backoff backoff = createBackoff();
         boolean mayHaveApplied = false;
         while (true) {
             Attempt<T> attempt = sendOnce(request, responseType, backoff);
             Problem problem = attempt.problem();
             if (problem == null) {
-                return Objects.requireNonNull(attempt.value());
+                return attempt;
             }
             boolean retry = !attempt.isCertificateRejected() && isRetrySafe(problem, request.effect());
             if (!retry || !backoff.sleepBeforeRetry(attempt.retryAfter())) {
-                throw new WorthwiseException(mayHaveApplied ? describeFailedResend(problem) : problem, attempt.cause());
+                throw new WorthwiseException(
+                        mayHaveApplied ? describeFailedResend(problem) : problem,
+                        attempt.cause(),
+                        attempt.findRequestId());
             }
             mayHaveApplied |= request.effect() != Effect.READ && problem.isOutcomeUnknown();
         }
@@ -198,6 +214,12 @@ final class GatewayPool implements AutoCloseable {
         if (request.ifVersion() != null) {
             builder.header("If-Match", "\"" + request.ifVersion() + "\"");
         }
+        if (request.trace().requestId() != null) {
+            builder.header(TraceHeaders.REQUEST_ID, request.trace().requestId());
+        }
+        if (request.trace().traceparent() != null) {
+            builder.header("traceparent", request.trace().traceparent());
+        }
         if (request.body() == null) {
             return builder.method(request.method(), HttpRequest.BodyPublishers.noBody())
                     .build();
@@ -218,12 +240,13 @@ final class GatewayPool implements AutoCloseable {
                 .orElse(Duration.ZERO);
         if (status / 100 == 2) {
             byte[] json = status == 204 ? new byte[] {'{', '}'} : body;
-            return new Attempt<>(responseReader.readValue(json, responseType), null, retryAfter, null);
+            return new Attempt<>(
+                    responseReader.readValue(json, responseType), null, retryAfter, null, response.headers());
         }
         if (response.headers().firstValue("Content-Type").orElse("").startsWith("application/problem+json")) {
             Problem problem = parseGatewayProblem(status, body);
             if (problem != null) {
-                return new Attempt<>(null, problem, retryAfter, null);
+                return new Attempt<>(null, problem, retryAfter, null, response.headers());
             }
         }
         // A proxy can answer 503 after it forwarded the request, so only a gateway's own 503 is a refusal.
@@ -234,7 +257,7 @@ final class GatewayPool implements AutoCloseable {
         Problem problem = status >= 500
                 ? describeLostResponse(request, detail)
                 : new Problem(status, "unexpected_response", detail, status == 429, null);
-        return new Attempt<>(null, problem, retryAfter, null);
+        return new Attempt<>(null, problem, retryAfter, null, response.headers());
     }
 
     /** Returns null unless {@code body} has a gateway's fields. The media type is a standard, which proxies use too. */

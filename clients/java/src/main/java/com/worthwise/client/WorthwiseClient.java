@@ -22,8 +22,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +140,19 @@ public final class WorthwiseClient implements AutoCloseable {
         return readListing(formatWorkspacePath(workspaceId) + "/documents", limit, cursor, DocumentPage.class);
     }
 
+    /** The same for the documents that pass {@code filter}. A page can be short or empty although more follow. */
+    public DocumentPage listDocuments(
+            String workspaceId, Map<String, Object> filter, int limit, @Nullable String cursor) {
+        Map<String, Object> body = new LinkedHashMap<>(Map.of("filter", filter, "limit", limit));
+        if (cursor != null) {
+            body.put("cursor", cursor);
+        }
+        String path = formatWorkspacePath(workspaceId) + "/list";
+        return gateways.sendRequest(
+                new ApiRequest("POST", path, Json.encodeValue(body), null, ApiRequest.Effect.READ, Duration.ZERO),
+                DocumentPage.class);
+    }
+
     /** Returns up to {@code limit} (1 to 1,000) whole documents and tombstones after {@code cursor}, which is null at first. */
     public RecordListing listRecords(String workspaceId, int limit, @Nullable String cursor) {
         return readListing(formatWorkspacePath(workspaceId) + "/records", limit, cursor, RecordListing.class);
@@ -204,16 +220,31 @@ public final class WorthwiseClient implements AutoCloseable {
     }
 
     public SearchResponse searchWorkspace(String workspaceId, SearchRequest request) {
+        return searchWorkspace(workspaceId, request, TraceHeaders.NONE);
+    }
+
+    /** The gateway logs {@code trace} with a slow search, and passes it to the embedder. */
+    public SearchResponse searchWorkspace(String workspaceId, SearchRequest request, TraceHeaders trace) {
         Duration serverWait = Duration.ofMillis(request.timeoutMs() == null ? 0 : Math.max(0, request.timeoutMs()));
-        return gateways.sendRequest(
+        GatewayPool.Attempt<SearchResponse> attempt = gateways.sendUntilSuccess(
                 new ApiRequest(
                         "POST",
                         formatWorkspacePath(workspaceId) + "/search",
                         Json.encodeValue(request),
                         null,
                         ApiRequest.Effect.READ,
-                        serverWait),
+                        serverWait,
+                        trace),
                 SearchResponse.class);
+        SearchResponse body = Objects.requireNonNull(attempt.value());
+        return new SearchResponse(
+                body.hits(),
+                body.freshness(),
+                body.partial(),
+                body.explanation(),
+                attempt.findRequestId(),
+                TraceHeaders.parseServerTiming(
+                        String.join(",", attempt.headers().allValues("Server-Timing"))));
     }
 
     /** Closes the connections. Requests in flight fail. */

@@ -17,6 +17,7 @@ import com.worthwise.cli.cluster.RecoverCommand;
 import com.worthwise.cli.demo.DemoCommand;
 import com.worthwise.cli.document.DeleteCommand;
 import com.worthwise.cli.document.GetCommand;
+import com.worthwise.cli.document.ListCommand;
 import com.worthwise.cli.document.PatchCommand;
 import com.worthwise.cli.document.PutCommand;
 import com.worthwise.cli.document.SearchCommand;
@@ -61,6 +62,7 @@ public final class WorthwiseMain {
             GetCommand.class,
             DeleteCommand.class,
             SearchCommand.class,
+            ListCommand.class,
             WorkspacesCommand.class,
             ImportCommand.class,
             ExportCommand.class,

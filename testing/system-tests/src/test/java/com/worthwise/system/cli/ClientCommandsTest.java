@@ -1,9 +1,11 @@
 package com.worthwise.system.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.TraceHeaders;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.ApiKey;
@@ -43,6 +45,46 @@ final class ClientCommandsTest {
     ClientCommandsTest(LocalCluster cluster, WorthwiseClient client) {
         this.cluster = cluster;
         this.client = client;
+    }
+
+    @Test
+    void listsExplainsAndTimes() throws IOException {
+        String first = "alpha ".repeat(130).strip();
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText(first + "\n\n" + "omega ".repeat(130)).withAttributes(Map.of("path", "/eng/a")));
+        long version = client.putDocument(workspaceId, "b", DocumentWrite.ofText("omega"))
+                .version();
+
+        assertThat(runInWorkspace(
+                                "search",
+                                "omega",
+                                "--top-k=1",
+                                "--document=a",
+                                "--context-chunks=1",
+                                "--explain=b",
+                                "--timing",
+                                "--request-id=r-1",
+                                "--min-version=" + version,
+                                "--timeout=60s")
+                        .requireOutput())
+                .contains("\n      " + first + "\n      omega", "b: filter (the document is not in document_ids)")
+                .containsPattern("request r-1: queue [0-9.]+ ms, embed .* join [0-9.]+ ms");
+        assertThat(runInWorkspace("list", "--filter={\"$not\": {\"path\": {\"prefix\": \"/eng/\"}}}")
+                        .requireOutput()
+                        .lines())
+                .map(line -> line.split(" +", -1)[0])
+                .containsExactly("DOCUMENT", "b");
+        assertThat(runInWorkspace("list", "--limit=1", "--json").requireJson().get("documents"))
+                .hasSize(1);
+        assertThatThrownBy(() -> client.searchWorkspace(
+                        workspaceId,
+                        SearchRequest.ofQuery("omega").withContextChunks(6),
+                        new TraceHeaders("r-2", null)))
+                .isInstanceOfSatisfying(
+                        WorthwiseException.class,
+                        error -> assertThat(error.getRequestId()).isEqualTo("r-2"));
     }
 
     @Test

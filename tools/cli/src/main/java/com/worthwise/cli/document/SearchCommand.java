@@ -3,6 +3,7 @@ package com.worthwise.cli.document;
 import com.worthwise.cli.terminal.JsonObjects;
 import com.worthwise.cli.terminal.TerminalText;
 import com.worthwise.cli.terminal.WorkspaceCommand;
+import com.worthwise.client.TraceHeaders;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.Freshness;
 import com.worthwise.client.model.SearchMode;
@@ -13,7 +14,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,6 +61,27 @@ public final class SearchCommand extends WorkspaceCommand {
     @Option(names = "--filter", paramLabel = "JSON", description = "Conditions on attributes, as a JSON object.")
     private @Nullable String filter;
 
+    @Option(names = "--document", paramLabel = "ID", description = "Search only this document. Repeatable.")
+    private @Nullable List<String> documentIds;
+
+    @Option(
+            names = "--context-chunks",
+            paramLabel = "N",
+            description = "Print each hit in full, with N (0 to 5) chunks before and after it.")
+    private @Nullable Integer contextChunks;
+
+    @Option(names = "--explain", paramLabel = "ID", description = "Say why this document is or is not among the hits.")
+    private @Nullable String explainedId;
+
+    @Option(names = "--timing", description = "Print the request ID and the duration of each phase.")
+    private boolean printsTiming;
+
+    @Option(names = "--request-id", paramLabel = "ID", description = "Sent as X-Request-Id.")
+    private @Nullable String requestId;
+
+    @Option(names = "--traceparent", paramLabel = "VALUE", description = "Sent as traceparent.")
+    private @Nullable String traceparent;
+
     @Option(names = "--min-version", paramLabel = "N", description = "Wait until this version is searchable.")
     private @Nullable Long minVersion;
 
@@ -82,9 +107,31 @@ public final class SearchCommand extends WorkspaceCommand {
                         timeout == null ? null : timeout.toMillis(),
                         mode,
                         maxHitsPerDocument,
-                        phrases));
-        printResult(response, () -> formatResponse(query, response));
+                        phrases,
+                        documentIds,
+                        contextChunks,
+                        explainedId),
+                new TraceHeaders(requestId, traceparent));
+        printResult(response, () -> formatResponse(query, response) + formatDiagnosis(response));
         return 0;
+    }
+
+    private String formatDiagnosis(SearchResponse response) {
+        StringBuilder text = new StringBuilder();
+        SearchResponse.Explanation explanation = response.explanation();
+        if (explanation != null) {
+            text.append('\n')
+                    .append(TerminalText.escapeLine(
+                            explainedId + ": " + explanation.reason() + " (" + explanation.detail() + ")"));
+        }
+        if (printsTiming) {
+            String phases =
+                    Objects.requireNonNullElse(response.serverTiming(), Map.<String, Double>of()).entrySet().stream()
+                            .map(phase -> String.format(Locale.ROOT, "%s %.2f ms", phase.getKey(), phase.getValue()))
+                            .collect(Collectors.joining(", "));
+            text.append('\n').append(TerminalText.escapeLine("request " + response.requestId() + ": " + phases));
+        }
+        return text.toString();
     }
 
     /** Returns the hits, each with an excerpt, and then the freshness. */
@@ -102,7 +149,15 @@ public final class SearchCommand extends WorkspaceCommand {
                     hit.chunkIndex());
             text.append(TerminalText.escapeLine(heading))
                     .append("\n      ")
-                    .append(TerminalText.escapeLine(selectExcerpt(query, hit.text())))
+                    .append(
+                            hit.context() == null
+                                    ? TerminalText.escapeLine(selectExcerpt(query, hit.text()))
+                                    : hit.context()
+                                            .text()
+                                            .lines()
+                                            .filter(line -> !line.isBlank())
+                                            .map(TerminalText::escapeLine)
+                                            .collect(Collectors.joining("\n      ")))
                     .append('\n');
         }
         Freshness freshness = response.freshness();
