@@ -392,7 +392,7 @@ class SearchTest {
 
     @Test
     void refusedWorkspaceIsLoadedOnceItFitsAndItsSearchCostFollows() {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "6MiB"));
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "7MiB"));
         for (String workspaceId : List.of("v", "w")) {
             cluster.importDocuments(workspaceId, 8000, 8);
             loadIndex(workspaceId);

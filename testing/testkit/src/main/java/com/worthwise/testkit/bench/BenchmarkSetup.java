@@ -28,7 +28,12 @@ public record BenchmarkSetup(CorpusShape corpus, TrafficShape traffic, int dimen
 
     /** Returns the size of all copies, by a linear fit to 725 bytes for a narrow chunk and 3,700 for a reference one. */
     double estimateDiskBytes() {
-        return corpus.chunkCount() * (650 + 2.2 * dimensions + (corpus.textStyle() == TextStyle.NARROW ? 40 : 1360));
+        int textBytes = switch (corpus.textStyle()) {
+            case NARROW -> 40;
+            case SHORT -> 680;
+            case REFERENCE, PROSE -> 1360;
+        };
+        return corpus.chunkCount() * (650 + 2.2 * dimensions + textBytes);
     }
 
     private boolean matchesProfile(Profile profile, double largeWorkspaceShare) {

@@ -70,7 +70,7 @@ final class CorpusOptions {
             showDefaultValue = Visibility.NEVER,
             paramLabel = "STYLE",
             description =
-                    "reference, prose with long words and identifiers, or narrow with three words in a paragraph. Production: prose.")
+                    "reference, prose with long words and identifiers, short with half of the words, or narrow with three in a paragraph. Production: prose.")
     private @Nullable TextStyle textStyle;
 
     @Option(

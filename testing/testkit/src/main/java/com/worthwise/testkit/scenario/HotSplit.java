@@ -27,6 +27,7 @@ final class HotSplit implements Scenario {
     private static final Duration DOWNTIME = Duration.ofSeconds(5);
     private static final int REFERENCE_PAGE_COUNT = 100;
     private static final List<String> STORES = List.of("vector", "text", "metadata");
+    private static final String TRAININGS_METRIC = "worthwise_vector_index_trainings_total";
     private static final int QUERY_COUNT = 40;
     private static final int QUERY_LENGTH = 120;
 
@@ -198,7 +199,10 @@ final class HotSplit implements Scenario {
                         || run.options.externalFaults
                         || run.options.killDuringSplit,
                 "more chunks were embedded than written");
+        long trainingCount = run.sumMetric(TRAININGS_METRIC);
         waitForSplits(run, startSplits(run, workspaceId, List.of("vector")));
+        // A training that the import's growth made due can also end now, so this is no requirement.
+        run.recordFigure("trainings_during_last_split", run.sumMetric(TRAININGS_METRIC) - trainingCount);
         long repeatedCount = run.operator.getEmbeddedChunkCount() - embeddedCount;
         run.requireCondition(repeatedCount == 0, "a split embedded " + repeatedCount + " chunks again");
     }

@@ -95,6 +95,12 @@ public final class TextGenerator {
                     revisionSeed);
             return;
         }
+        if (style == TextStyle.SHORT) {
+            int wordBytes = Math.min(sizeBytes, Math.max(MIN_PARAGRAPH_BYTES, sizeBytes / 2));
+            writeParagraph(TextStyle.REFERENCE, pageSeed, paragraphId, revision, wordBytes, output, offset);
+            Arrays.fill(output, offset + wordBytes, end, (byte) ' ');
+            return;
+        }
         // The word before the change must not reach the end of the paragraph.
         int marginBytes = MIN_CHANGE_BYTES + (style == TextStyle.PROSE ? WordWriter.MAX_WORD_BYTES : 0);
         int changeStart =

@@ -7,5 +7,7 @@ public enum TextStyle {
     /** Long words, identifiers, numbers, capitals and non-ASCII characters are as frequent as in software documentation. */
     PROSE,
     /** A paragraph has three words, and then spaces. Pages keep their sizes, but compress to almost nothing. */
-    NARROW
+    NARROW,
+    /** The second half of each paragraph is spaces, so that a chunk has half as many words. */
+    SHORT
 }
