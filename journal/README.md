@@ -108,6 +108,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Bytes of vector segments](vector-segment-bytes.md)
 - [The vector write buffer and its journal](vector-write-buffer.md)
 - [CPU of the vector write path](vector-write-cpu.md)
+- [Reduced scans for hybrid searches, and cheaper filters](reduced-scans.md)
 - [Serving a large workspace with default settings](large-workspace-serving.md)
 
 ## Keyword and hybrid search

@@ -277,3 +277,7 @@ replicas' applied versions, stops the cluster, and then makes the same check of 
 ## `RollingRestartTest`
 
 Its load and final checks moved into a method that the rolling upgrade shares. The check of the graceful stop now reads only the new part of the log.
+
+## `SearchTest.refusedWorkspaceIsLoadedOnceItFits*`
+
+Its budget must hold one of two indexes. At 6 MiB it was below the second one's estimated size, 6.2 to 6.4 MiB, which depends on a sample and on the timing of flushes. At 7 MiB it still refuses the second beside the first. The assertions are unchanged.

@@ -1,7 +1,6 @@
 package com.worthwise.testkit.bench;
 
 import com.worthwise.testkit.workload.CorpusShape;
-import com.worthwise.testkit.workload.TextStyle;
 import com.worthwise.testkit.workload.TrafficShape;
 
 /**
