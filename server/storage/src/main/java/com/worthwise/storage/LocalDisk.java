@@ -18,6 +18,9 @@ public final class LocalDisk extends StorageEngine {
     /** Relative to the memory of the engine, which is about the size of the page cache. */
     private static final int MAX_CACHED_BLOB_RATIO = 4;
 
+    /** A reference and the key of its part take about 130 bytes. This is a list of seven UUIDs. */
+    private static final int MIN_INTERNED_BYTES = 256;
+
     private final LocalVolume volume;
 
     /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
@@ -36,7 +39,8 @@ public final class LocalDisk extends StorageEngine {
                         size -> Arena.global().allocate(size, CACHE_LINE_BYTES).asByteBuffer()),
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
-                MAX_CACHED_BLOB_RATIO * memoryBytes);
+                MAX_CACHED_BLOB_RATIO * memoryBytes,
+ MIN_INTERNED_BYTES);
         this.volume = volume;
     }
 

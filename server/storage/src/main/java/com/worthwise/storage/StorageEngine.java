@@ -1,5 +1,7 @@
 package com.worthwise.storage;
 
+import com.worthwise.storage.intern.InterningDatabase;
+
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
@@ -25,7 +27,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data directory on a {@link Volume}. A database consists of blob files, a cache and a {@link RowStore}, in that order.
+ * A data directory on a {@link Volume}. A database consists of blob files, interned parts, a cache and a {@link RowStore}, in that order.
  *
  * <pre>record = format version (4 bytes) | content | CRC-32C of both (4 bytes)</pre>
  */
@@ -36,12 +38,14 @@ public class StorageEngine implements Disk {
     private final RowMemory rowMemory;
     private final long writeBackBytes;
     private final BlobContext blobContext;
+    private final InterningDatabase.Limits interningLimits;
     private final ClusterVersion clusterVersion = new ClusterVersion();
 
     /**
      * @param writeBackBytes the size at which the write-back buffer of a database is drained
      * @param minBlobFileBytes the size at which a blob file of a small database is full
      * @param maxCachedBlobBytes the size of all blob files above which they bypass the page cache
+     * @param minInternedBytes the size from which the part of a value that rows can share is stored once
      */
     public StorageEngine(
             Volume volume,
@@ -50,7 +54,9 @@ public class StorageEngine implements Disk {
             RowMemory rowMemory,
             long writeBackBytes,
             long minBlobFileBytes,
-            long maxCachedBlobBytes) {
+            long maxCachedBlobBytes,
+ int minInternedBytes) {
+ interningLimits = new InterningDatabase.Limits(minInternedBytes, writeBackBytes);
         this.volume = volume;
         this.rowStore = rowStore;
         this.tasks = tasks;
@@ -152,8 +158,8 @@ public class StorageEngine implements Disk {
     public Database openDamagedDatabase(String path, List<Table> tables) {
         return BlobDatabase.isNeededFor(tables)
                 ? BlobDatabase.openDamagedDatabase(
-                        blobContext, path, tables, () -> rowStore.openDamagedRows(path, tables))
-                : rowStore.openDamagedRows(path, tables);
+                        blobContext, path, tables, () -> openDamagedRows(path, tables))
+                : openDamagedRows(path, tables);
     }
 
     @Override
@@ -249,8 +255,12 @@ public class StorageEngine implements Disk {
     }
 
     private Database openRows(String path, List<Table> tables, @Nullable Runnable flushHook) {
-        return new CachingDatabase(
-                rowStore.openRows(path, tables, flushHook), tables, rowMemory, writeBackBytes, tasks);
+        return InterningDatabase.openDatabase(tables, interningLimits, tasks, allTables -> new CachingDatabase(
+                rowStore.openRows(path, allTables, flushHook), allTables, rowMemory, writeBackBytes, tasks));
+    }
+
+    private Database openDamagedRows(String path, List<Table> tables) {
+        return InterningDatabase.openDatabase(tables, interningLimits, tasks, allTables -> rowStore.openDamagedRows(path, allTables));
     }
 
     private static int computeChecksum(byte[] record) {

@@ -23,6 +23,7 @@ final class ReplicaDatabase {
     private final List<Table> allTables;
     private volatile ReplicaCheckpoint checkpoint;
     private boolean checkpointUnwritten;
+    private long writtenBytes;
 
     /** The rows of a replica at one instant, and the checkpoint that describes them. */
     record View(Database.Snapshot rows, ReplicaCheckpoint checkpoint) {}
@@ -69,6 +70,11 @@ final class ReplicaDatabase {
         return checkpoint;
     }
 
+    /** Returns the bytes of the keys and values that were committed since the database was opened, without checkpoints. */
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     /** Returns a view whose snapshot the caller must close. */
     View createView() {
         return new View(database.createSnapshot(), checkpoint);
@@ -76,6 +82,7 @@ final class ReplicaDatabase {
 
     /** Writes {@code mutations} and {@code next} atomically, and runs {@code onCommit} before it publishes {@code next}. */
     void commitBatch(WriteBatch mutations, ReplicaCheckpoint next, Runnable onCommit) {
+        writtenBytes += mutations.getSizeBytes();
         mutations.put(CHECKPOINT_TABLE, CHECKPOINT_KEY, next.toByteArray());
         database.write(mutations);
         checkpointUnwritten = false;

@@ -143,7 +143,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             scheduleTick(false);
             Settings settings = context.environment().getSettings();
             RandomGenerator random = context.environment().createRandom();
-            scheduleWithJitter(settings.get(StoreSettings.FLUSH_INTERVAL), random, this::flushIfSpaceAllows);
+            FlushPolicy flushPolicy = new FlushPolicy(settings.get(StoreSettings.FLUSH_INTERVAL));
+            scheduleWithJitter(flushPolicy.getCheckInterval(), random, onCompletion -> flushIfDue(flushPolicy, onCompletion));
             Duration scrubInterval = settings.get(StoreSettings.SCRUB_INTERVAL);
             Scrubber scrubber =
                     new Scrubber(database, loop, context.environment().getBackgroundBudget());
@@ -586,8 +587,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return context.environment().getDisk().getSpace().hasSpaceForFlush();
     }
 
-    private void flushIfSpaceAllows(Runnable onCompletion) {
-        if (hasSpaceForFlush()) {
+    private void flushIfDue(FlushPolicy policy, Runnable onCompletion) {
+        if (hasSpaceForFlush() && policy.checkFlushDue(database.getWrittenBytes())) {
             flushDatabase(context.environment().getFlushExecutor(), onCompletion);
         } else {
             onCompletion.run();

@@ -20,6 +20,9 @@ final class SimulatedStorage extends StorageEngine {
     private static final int WRITE_BACK_BYTES = 2 << 10;
     private static final int MIN_BLOB_FILE_BYTES = 16 << 10;
 
+    /** Nearly every reader list is interned. */
+    private static final int MIN_INTERNED_BYTES = 4;
+
     private final List<byte[]> cacheSlabs;
     private final List<Database> databases = new ArrayList<>();
 
@@ -47,7 +50,8 @@ final class SimulatedStorage extends StorageEngine {
                         }),
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
-                4 * CACHE_BYTES);
+                4 * CACHE_BYTES,
+ MIN_INTERNED_BYTES);
         this.cacheSlabs = cacheSlabs;
     }
 

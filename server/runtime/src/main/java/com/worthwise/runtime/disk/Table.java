@@ -1,13 +1,24 @@
 package com.worthwise.runtime.disk;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A named key space of a {@link Database} (a RocksDB column family), with keys in unsigned byte order.
  *
  * @param metricLabel distinguishes it from the tables with the same name in other kinds of database
+ * @param interning locates the part of a value that is stored once for many rows, or null if values are stored whole
  */
-public record Table(String name, Layout layout, String metricLabel) {
+public record Table(String name, Layout layout, String metricLabel, @Nullable Interning interning) {
+    public Table(String name, Layout layout, String metricLabel) {
+        this(name, layout, metricLabel, null);
+    }
+
     public Table(String name, Layout layout) {
         this(name, layout, name);
+    }
+
+    public Table withInterning(Interning partLocator) {
+        return new Table(name, layout, metricLabel, partLocator);
     }
 
     /** The access pattern that a table is tuned for. */

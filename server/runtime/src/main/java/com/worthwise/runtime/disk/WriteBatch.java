@@ -53,8 +53,27 @@ public final class WriteBatch {
         hasRangeDeletion |= mutation instanceof DeleteRange;
     }
 
+    /** Adds {@code mutation}, as an {@link #insert} if {@code insertion} is true. */
+    public void addMutation(Mutation mutation, boolean insertion) {
+        insertionIndexes.set(mutations.size(), insertion);
+        addMutation(mutation);
+    }
+
     public boolean isInsertion(int mutationIndex) {
         return insertionIndexes.get(mutationIndex);
+    }
+
+    /** Returns the bytes of all keys and values. */
+    public long getSizeBytes() {
+        long sizeBytes = 0;
+        for (Mutation mutation : mutations) {
+            sizeBytes += switch (mutation) {
+                case Put put -> put.key().length + put.value().length;
+                case Delete delete -> delete.key().length;
+                case DeleteRange range -> range.startKey().length + range.endKey().length;
+            };
+        }
+        return sizeBytes;
     }
 
     public boolean hasRangeDeletion() {

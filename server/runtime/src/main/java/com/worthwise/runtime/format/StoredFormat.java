@@ -32,7 +32,7 @@ public enum StoredFormat {
     KEYWORD_POSTINGS(1, 3),
 
     /** The rows of a metadata replica. */
-    METADATA_ROWS(1, 2),
+    METADATA_ROWS(1, 3),
 
     /** The rows of a vector replica. */
     VECTOR_ROWS(1, 3),

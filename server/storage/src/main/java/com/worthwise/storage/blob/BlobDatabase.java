@@ -358,10 +358,8 @@ public final class BlobDatabase implements Database {
             WriteBatch.Mutation mutation = batch.getMutations().get(index);
             if (mutation instanceof WriteBatch.Put put && BlobReader.hasBlobs(put.table())) {
                 rows.put(put.table(), put.key(), references.next().encodeRow());
-            } else if (mutation instanceof WriteBatch.Put put && batch.isInsertion(index)) {
-                rows.insert(put.table(), put.key(), put.value());
             } else {
-                rows.addMutation(mutation);
+                rows.addMutation(mutation, batch.isInsertion(index));
             }
         }
         return rows;

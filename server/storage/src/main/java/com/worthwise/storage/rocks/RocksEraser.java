@@ -48,8 +48,13 @@ final class RocksEraser {
         // This flush also replaces the manifest that lists the inputs of the last compaction.
         WriteBatch batch = new WriteBatch();
         batch.put(RocksDatabase.FORMAT_TABLE, ERASED_SEQUENCE_KEY, encodeLong(sequenceNumber + 1));
-        database.write(batch);
-        database.flush();
+        handle.runGuarded(rocks -> RocksManifest.setReplacementForced(rocks, true));
+        try {
+            database.write(batch);
+            database.flush();
+        } finally {
+            handle.runGuarded(rocks -> RocksManifest.setReplacementForced(rocks, false));
+        }
         handle.runGuarded(rocks -> deleteOldManifests(rocks.getLiveFiles(false).files));
         awaitObsoleteFileDeletion();
     }

@@ -83,6 +83,10 @@ final class RocksHandle {
 
     ColumnFamilyHandle getFamily(Table table) {
         ColumnFamilyHandle family = families.get(table.name());
+        if (family == null && ioSources.containsKey(table.name())) {
+            throw new DiskException(
+                    DiskException.Kind.CORRUPT, "the damaged database " + directory + " lacks table " + table.name(), null);
+        }
         if (family == null) {
             throw new IllegalArgumentException("database " + directory + " has no table " + table.name());
         }

@@ -1,5 +1,10 @@
 package com.worthwise.storage.rocks;
 
+import java.lang.reflect.Constructor;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
 import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,7 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * Checks the record types of a manifest. RocksDB 11.8 interprets a record's type before it verifies the checksum, and
+ * Controls when a manifest is replaced, and checks its record types. RocksDB 11.8 interprets a record's type before it verifies the checksum, and
  * loops forever on a type that only a recycled write-ahead log can have.
  *
  * <pre>
@@ -18,6 +23,11 @@ import java.nio.file.Path;
  * </pre>
  */
 final class RocksManifest {
+    /** Outside an erasure, a manifest grows to this size, and to six times the size of its live entries. */
+    static final long MIN_REPLACED_BYTES = 64 << 10;
+
+    private static final int DEFAULT_SPACE_AMP_PERCENT = 500;
+
     /** No record crosses a multiple of this offset. A remainder below {@link #HEADER_BYTES} is padding. */
     private static final int BLOCK_BYTES = 32 << 10;
 
@@ -27,6 +37,26 @@ final class RocksManifest {
     private static final int MAX_RECORD_TYPE = 4;
 
     private RocksManifest() {}
+
+    /**
+     * A manifest has the first and last key of every file that it ever listed. While {@code enabled}, each flush or compaction
+     * starts a new manifest, which lists only the files before and after that change.
+     */
+    static void setReplacementForced(RocksDB database, boolean enabled) throws RocksDBException {
+        String[] names = {"max_manifest_file_size", "max_manifest_space_amp_pct"};
+        String[] values = {
+            Long.toString(enabled ? 1 : MIN_REPLACED_BYTES), Integer.toString(enabled ? 0 : DEFAULT_SPACE_AMP_PERCENT)
+        };
+        try {
+            // Both options are mutable, but the builder of the Java binding has no key for them.
+            Constructor<MutableDBOptions> constructor =
+                    MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+            constructor.setAccessible(true);
+            database.setDBOptions(constructor.newInstance(names, values));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot create the MutableDBOptions of a manifest", e);
+        }
+    }
 
     /** Throws {@code CORRUPT} if the current manifest of the database in {@code directory} is missing or has an invalid record type. */
     static void checkRecordTypes(Path directory) {

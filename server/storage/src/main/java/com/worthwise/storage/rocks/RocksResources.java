@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.Executor;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -74,7 +73,8 @@ final class RocksResources {
         Env.getDefault()
                 .setBackgroundThreads(threadCount, Priority.LOW)
                 .setBackgroundThreads(threadCount, Priority.HIGH);
-        databaseOptions = createManifestOptions()
+        databaseOptions = new DBOptions()
+.setMaxManifestFileSize(RocksManifest.MIN_REPLACED_BYTES)
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
@@ -105,17 +105,6 @@ final class RocksResources {
 
     ColumnFamilyOptions getTableOptions(Table.Layout layout) {
         return Objects.requireNonNull(tableOptions.get(layout));
-    }
-
-    /**
-     * A manifest has the first and last key of every file that it ever listed. With these options each flush or
-     * compaction starts a new manifest, which lists only the files before and after that change.
-     */
-    private static DBOptions createManifestOptions() {
-        Properties properties = new Properties();
-        properties.setProperty("max_manifest_file_size", "1");
-        properties.setProperty("max_manifest_space_amp_pct", "0");
-        return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(properties));
     }
 
     /**

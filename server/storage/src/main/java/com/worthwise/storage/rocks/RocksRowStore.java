@@ -1,5 +1,9 @@
 package com.worthwise.storage.rocks;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.rocksdb.Options;
+
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.RowStore;
@@ -49,15 +53,22 @@ public final class RocksRowStore implements RowStore {
         List<Table> allTables = new ArrayList<>(tables);
         allTables.remove(RocksDatabase.FORMAT_TABLE);
         allTables.addFirst(RocksDatabase.FORMAT_TABLE);
+        Map<String, IoStatistics.Source> sources = new HashMap<>();
+        allTables.forEach(
+                table -> sources.put(table.name(), volume.getStatistics().getSource(path, table.metricLabel())));
+        if (damaged) {
+            // A database of an earlier release lacks the newer tables, and a read-only one cannot create them.
+            Set<String> storedNames = listTableNames(directory);
+            if (storedNames.contains(tables.getFirst().name())) {
+                allTables.removeIf(table -> !storedNames.contains(table.name()));
+            }
+        }
         List<ColumnFamilyDescriptor> descriptors = allTables.stream()
                 .map(table -> new ColumnFamilyDescriptor(
                         table.name().getBytes(StandardCharsets.UTF_8), shared.getTableOptions(table.layout())))
                 .toList();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         RocksDB rocks;
-        Map<String, IoStatistics.Source> sources = new HashMap<>();
-        allTables.forEach(
-                table -> sources.put(table.name(), volume.getStatistics().getSource(path, table.metricLabel())));
         TableFileListener listener = new TableFileListener(flushHook, sources);
         try (DBOptions options = new DBOptions(shared.databaseOptions)) {
             rocks = damaged
@@ -75,10 +86,20 @@ public final class RocksRowStore implements RowStore {
         return new RocksDatabase(
                 volume,
                 path,
-                List.copyOf(tables),
+                tables.stream().filter(allTables::contains).toList(),
                 shared,
                 new RocksHandle(directory, rocks, families, sources, listener),
                 executor);
+    }
+
+    private static Set<String> listTableNames(Path directory) {
+        try (Options options = new Options()) {
+            return RocksDB.listColumnFamilies(options, directory.toString()).stream()
+                    .map(name -> new String(name, StandardCharsets.UTF_8))
+                    .collect(Collectors.toSet());
+        } catch (RocksDBException e) {
+            throw RocksHandle.translateFailure(directory, e);
+        }
     }
 
     private synchronized RocksResources getResources() {

@@ -105,7 +105,11 @@ public final class DocumentRow {
 
     /** Returns the encoded {@link DocumentAccess}, which shares the bytes of the row. */
     public ByteString getAccess() {
-        int offset = SLOTS_OFFSET + getSlotCount() * ChunkHash.BYTES;
+        int offset = getAccessOffset();
         return UnsafeByteOperations.unsafeWrap(row.array(), offset, row.capacity() - offset);
+    }
+
+    int getAccessOffset() {
+        return SLOTS_OFFSET + getSlotCount() * ChunkHash.BYTES;
     }
 }
