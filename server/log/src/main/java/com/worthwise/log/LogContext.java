@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.log.state.WorkspaceBudget;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.log.state.VersionMap;
@@ -38,7 +40,7 @@ final class LogContext {
     private final LeaderWarmUp leaderWarmUp;
     private final Executor backlogExecutor;
     private final long feedCacheBytes;
-    private final AtomicLong freeVersionMapBytes;
+    private final WorkspaceBudget workspaceBudget;
     private final Throttle versionMapThrottle;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
     private final Map<Long, LogClock> childClocksByPartition = new ConcurrentHashMap<>();
@@ -52,7 +54,7 @@ final class LogContext {
         this.environment = environment;
         backlogExecutor = environment.createWorkerPool(0.375);
         leaderWarmUp = new LeaderWarmUp(backlogExecutor, environment.getClock());
-        freeVersionMapBytes = new AtomicLong(environment.getMemoryPlan().getBytes(OffHeapBudget.VERSION_MAP));
+        workspaceBudget = new WorkspaceBudget(environment.getMemoryPlan().getBytes(OffHeapBudget.VERSION_MAP));
         versionMapThrottle = new Throttle(environment.getClock(), VERSION_MAP_LOAD_BYTES_PER_SECOND);
         Settings settings = environment.getSettings();
         feedCacheBytes = settings.get(LogSettings.FEED_CACHE_BYTES);
@@ -121,7 +123,7 @@ final class LogContext {
     }
 
     VersionMap createVersionMap() {
-        return new VersionMap(freeVersionMapBytes);
+        return new VersionMap(workspaceBudget);
     }
 
     /** Returns the delay before a replica may read the next rows for its version map. */

@@ -1,5 +1,7 @@
 package com.worthwise.log;
 
+import com.worthwise.log.state.VersionMapWriter;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RepairSource;
@@ -57,6 +59,7 @@ import org.slf4j.LoggerFactory;
 final class PartitionReplica implements StateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
     private static final Duration PERIODIC_TASK_INTERVAL = Duration.ofSeconds(1);
+    private static final int VERSION_MAP_STEP_BYTES = 256 << 10;
     private static final Duration PURGE_STEP_INTERVAL = Duration.ofMillis(2);
 
     private final LogContext context;
@@ -70,6 +73,7 @@ final class PartitionReplica implements StateMachine {
     private final PartitionReads reads;
     private final RowPurger purger;
     private final VersionMap versionMap;
+    private final VersionMapWriter versionMapWriter;
     private final PartitionEraser eraser;
     private final TextRepair textRepair;
     private final PartitionBackup backup;
@@ -88,6 +92,7 @@ final class PartitionReplica implements StateMachine {
         this.database = database;
         versionMap = context.createVersionMap();
         state = new PartitionState(group.getGroupId(), database, versionMap, new StateListener());
+        versionMapWriter = new VersionMapWriter(database, state, versionMap, VERSION_MAP_STEP_BYTES);
         logClock = context.takeClock(group.getGroupId());
         logClock.observePosition(state.getApplied().position());
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
@@ -314,7 +319,7 @@ final class PartitionReplica implements StateMachine {
 
     @Override
     public void onServingChanged(boolean serving) {
-        if (serving && versionMapLoader == null) {
+        if (serving && versionMapLoader == null && !versionMap.isLoaded()) {
             loadVersionMap();
         }
     }
@@ -381,6 +386,7 @@ final class PartitionReplica implements StateMachine {
             repairUnflushed = false;
             context.getEnvironment().getBackgroundExecutor().execute(() -> runOnDatabase(database::flush));
         }
+        runOnDatabase(versionMapWriter::runStep);
         runOnDatabase(() -> sizeBytes = database.getSizeBytes());
         LeaderWriter current = writer;
         if (current != null) {

@@ -137,11 +137,13 @@ final class ApplyCostTest {
                 .toList());
 
         int inMemoryCount = 0;
+        for (ByteString workspaceKey : workspaceKeys) {
+            inMemoryCount += follower.state.checkVersionsInMemory(CheckVersionsRequest.newBuilder().setWorkspaceKey(workspaceKey).build()) == null ? 0 : 1;
+        }
         for (int index = 0; index < workspaceKeys.size(); index++) {
             CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
                     .setWorkspaceKey(workspaceKeys.get(index))
                     .build();
-            inMemoryCount += follower.state.checkVersionsInMemory(check) == null ? 0 : 1;
             assertThat(follower.state.checkVersions(check).getWorkspace().getLatestVersion())
                     .isEqualTo(index + 1);
         }

@@ -201,6 +201,7 @@ final class PartitionPropertyTest {
             case 1, 2 -> replica.tail.evictChanges(0, random.nextInt(10_000));
             case 3, 4 -> replica.runPurgeStep();
             case 5 -> replica.loadVersionMap();
+            case 6, 7 -> replica.runVersionMapWriteStep();
             default -> {}
         }
     }

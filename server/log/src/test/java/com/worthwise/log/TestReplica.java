@@ -1,5 +1,8 @@
 package com.worthwise.log;
 
+import com.worthwise.log.state.VersionMapWriter;
+import com.worthwise.log.state.WorkspaceBudget;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -61,8 +64,9 @@ final class TestReplica implements PartitionState.Listener {
     final Database database;
     final ChangeTail tail = new ChangeTail();
     PartitionState state;
-    final VersionMap versionMap = new VersionMap(new AtomicLong(1 << 20));
+    final VersionMap versionMap = new VersionMap(new WorkspaceBudget(1 << 20));
     TestReplica child;
+    private VersionMapWriter versionMapWriter;
     private boolean purging = true;
 
     /** An entry as a leader proposes it, and the answers that hold if it applies. */
@@ -77,6 +81,7 @@ final class TestReplica implements PartitionState.Listener {
         this.database = database;
         this.partitionId = partitionId;
         state = new PartitionState(partitionId, database, versionMap, this);
+ versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
     }
 
     static Disk createSimulatedDisk() {
@@ -93,6 +98,7 @@ final class TestReplica implements PartitionState.Listener {
     void reload() {
         tail.clear();
         state = new PartitionState(partitionId, database, versionMap, this);
+ versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
     }
 
     long getAppliedVersion() {
@@ -187,6 +193,10 @@ final class TestReplica implements PartitionState.Listener {
         return state.readStoredRow(key);
     }
 
+    void runVersionMapWriteStep() {
+ versionMapWriter.runStep();
+ }
+
     void loadVersionMap() {
         VersionMapLoader loader = new VersionMapLoader(state, versionMap);
         boolean unfinished = true;
@@ -257,6 +267,9 @@ final class TestReplica implements PartitionState.Listener {
     List<String> dumpRows() {
         List<String> rows = new ArrayList<>();
         for (Table table : LogTables.ALL) {
+            if (table.equals(LogTables.VERSIONS)) {
+                continue;
+            }
             try (DatabaseReader.Cursor cursor = database.openCursor(table, new byte[0], new byte[0])) {
                 while (cursor.advance()) {
                     rows.add(table.name() + " " + HexFormat.of().formatHex(cursor.getKey()) + " "

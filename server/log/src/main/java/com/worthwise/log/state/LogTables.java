@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * changes  version (8 bytes) -> log time (8 bytes) | document or workspace key
  * purges   workspace key -> PurgeRow
  * control  the fixed keys below
+ * versions see {@link StoredVersions}
  * </pre>
  */
 public final class LogTables {
@@ -45,7 +46,8 @@ public final class LogTables {
     public static final Table PURGES = new Table("purges", Table.Layout.QUEUE);
     public static final Table CONTROL = new Table("control", Table.Layout.SMALL_VALUES);
 
-    public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL);
+    public static final Table VERSIONS = new Table("versions", Table.Layout.QUEUE);
+    public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL, VERSIONS);
 
     static final byte[] POSITION_KEY = "position".getBytes(StandardCharsets.US_ASCII);
     static final byte[] PARTITION_KEY = "partition".getBytes(StandardCharsets.US_ASCII);
@@ -209,6 +211,7 @@ public final class LogTables {
             }
         }
         batch.put(CONTROL, SWEEP_KEY, encodeLong(0));
+        StoredVersions.invalidateBase(batch);
     }
 
     private static void putTextValue(

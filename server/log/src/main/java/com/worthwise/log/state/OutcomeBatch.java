@@ -58,7 +58,7 @@ final class OutcomeBatch {
                 outcomes.getLastVersion(),
                 documentUpdates,
                 workspaceRows,
-                () -> databaseWrite.accept(batch));
+                batch, databaseWrite);
     }
 
     private void addDocument(ChangeSpan span, @Nullable DatabaseReader unpurgedRows) {

@@ -253,9 +253,12 @@ public final class PartitionState {
         } catch (RpcException e) {
             refusal = e;
         }
-        writeBatch(database, batch, position);
         boolean loadEnded = applied.position().getRestore().getLoading()
                 && !position.getRestore().getLoading();
+        if (loadEnded) {
+            StoredVersions.invalidateBase(batch);
+        }
+        writeBatch(database, batch, position);
         if (loadEnded) {
             versionMap.resetState(position.getAppliedVersion());
         }
@@ -312,6 +315,11 @@ public final class PartitionState {
         Consumer<AppliedState> rangeCheck = state -> state.requireKey(workspaceKey);
         AppliedState before = applied;
         before.requireReadable();
+        if (versionMap.findWorkspace(workspaceKey) == null) {
+            // With this row in the map, the check need not read the rows of the documents.
+            WorkspaceRow workspace = new PartitionReader(database).readWorkspace(workspaceKey);
+            versionMap.offerWorkspace(workspaceKey, workspace, before.getAppliedVersion(), true);
+        }
         VersionCheck check = new VersionCheck(request, versionMap);
         if (!check.isAnsweredFromMemory() && !check.readRows(database, before.getAppliedVersion())) {
             readSnapshot(rangeCheck, reader -> check.readRows(reader.getDatabase(), before.getAppliedVersion()));
@@ -465,7 +473,7 @@ public final class PartitionState {
                 StateCopy.isUnfinished(database),
                 copyBatchCount);
         if (!loaded.copying()) {
-            versionMap.resetState(loaded.getAppliedVersion());
+            versionMap.loadStoredVersions(database, loaded.getAppliedVersion());
         }
         return loaded;
     }

@@ -59,7 +59,7 @@ final class VersionCheck {
             Arrays.fill(versions, 0);
             return false;
         }
-        versionMap.offerWorkspace(workspaceKey, before, appliedVersion);
+        versionMap.offerWorkspace(workspaceKey, before, appliedVersion, true);
         workspace = before;
         return true;
     }

@@ -1,12 +1,14 @@
 package com.worthwise.log.state;
 
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
+import java.util.function.Consumer;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.CheckVersionsRequest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,25 +20,31 @@ import org.roaringbitmap.RoaringBitmap;
  * whatever it lacks, and adds them. Thread-safe.
  */
 public final class VersionMap {
-    /** By the high 32 bits of the versions, which a forced recovery changes. */
-    private final Map<Integer, RoaringBitmap> liveVersions = new HashMap<>();
-
     private final WorkspaceTable workspaces;
     private final RecentChanges recentChanges = new RecentChanges();
+    private VersionSet liveVersions = new VersionSet();
+    private long resetCount;
+
+    /** True once the live versions were read from their stored form or from all rows. */
+    private boolean loaded;
+
+    /** The size of the deltas since the last pass of the {@link VersionMapWriter} began. It is huge if there is no stored base. */
+    private long deltaBytes;
 
     /** A change of a document row. A {@code liveVersion} of 0 stands for a tombstone. */
     record DocumentUpdate(ByteString key, long replacedVersion, long liveVersion) {}
 
-    /** {@code freeBytes} is the rest of the node's off-heap budget for version maps. */
-    public VersionMap(AtomicLong freeBytes) {
-        workspaces = new WorkspaceTable(freeBytes);
+    public VersionMap(WorkspaceBudget budget) {
+        workspaces = new WorkspaceTable(budget);
     }
 
     public synchronized long getSizeBytes() {
-        return workspaces.getSizeBytes()
-                + liveVersions.values().stream()
-                        .mapToLong(RoaringBitmap::getLongSizeInBytes)
-                        .sum();
+        return workspaces.getSizeBytes() + liveVersions.getSizeBytes();
+    }
+
+    /** Returns false if a {@link VersionMapLoader} has to scan the rows. */
+    public synchronized boolean isLoaded() {
+        return loaded;
     }
 
     /** Empties the map. It accepts no row until {@link #resetState}. */
@@ -46,14 +54,54 @@ public final class VersionMap {
 
     /** Empties the map, for rows that have reached {@code appliedVersion} by other means than {@link #applyUpdates}. */
     synchronized void resetState(long appliedVersion) {
-        liveVersions.clear();
+        liveVersions = new VersionSet();
+        resetCount++;
+        loaded = false;
+        deltaBytes = Long.MAX_VALUE / 2;
         workspaces.clear();
         recentChanges.resetVersions(appliedVersion);
     }
 
+    /** Replaces the contents by the stored live versions of {@code database}, if it has those of its {@code appliedVersion}. */
+    void loadStoredVersions(DatabaseReader database, long appliedVersion) {
+        StoredVersions.Contents stored = StoredVersions.readContents(database, appliedVersion);
+        synchronized (this) {
+            resetState(appliedVersion);
+            if (stored != null) {
+                liveVersions = stored.liveVersions();
+                deltaBytes = stored.deltaBytes();
+                loaded = true;
+            }
+        }
+    }
+
+    synchronized long getResetCount() {
+        return resetCount;
+    }
+
+    /** Records the end of a scan of all rows that began at {@code scanResetCount}. */
+    synchronized void markLoaded(long scanResetCount) {
+        loaded |= scanResetCount == resetCount;
+    }
+
+    /** Returns true if the live versions should be stored now. The deltas are then counted from 0 again. */
+    synchronized boolean tryStartWrite(long minDeltaBytes) {
+        boolean due = loaded && deltaBytes >= minDeltaBytes && deltaBytes >= liveVersions.getSizeBytes() / 2;
+        deltaBytes = due ? 0 : deltaBytes;
+        return due;
+    }
+
+    synchronized long findNextVersion(long minVersion) {
+        return liveVersions.findNextVersion(minVersion);
+    }
+
+    synchronized RoaringBitmap copySegment(long firstVersion) {
+        return liveVersions.copySegment(firstVersion, StoredVersions.SEGMENT_VERSION_COUNT);
+    }
+
     /**
      * Applies the changes of one write batch, with the versions in ({@code previousVersion}, {@code appliedVersion}],
-     * around {@code databaseWrite}. What the
+     * around {@code databaseWrite}, and adds their delta to {@code batch}. What the
      * batch makes obsolete goes first, so that a check never contradicts an earlier read of the rows.
      */
     void applyUpdates(
@@ -61,23 +109,25 @@ public final class VersionMap {
             long appliedVersion,
             List<DocumentUpdate> documents,
             Map<ByteString, WorkspaceRow> workspaceRows,
-            Runnable databaseWrite) {
+            WriteBatch batch,
+            Consumer<WriteBatch> databaseWrite) {
         synchronized (this) {
+            deltaBytes += StoredVersions.putDelta(batch, previousVersion, appliedVersion, documents);
             for (DocumentUpdate document : documents) {
                 recentChanges.recordChange(document.key(), appliedVersion);
-                removeVersion(document.replacedVersion());
+                liveVersions.removeVersion(document.replacedVersion());
             }
             workspaceRows.forEach((key, row) -> {
                 recentChanges.recordChange(key, appliedVersion);
                 if (row.getDeletedVersion() > previousVersion || row.getOpenedVersion() > previousVersion) {
-                    workspaces.putRow(key, WorkspaceRow.getDefaultInstance());
+                    workspaces.putRow(key, WorkspaceRow.getDefaultInstance(), false);
                 }
             });
         }
-        databaseWrite.run();
+        databaseWrite.accept(batch);
         synchronized (this) {
-            documents.forEach(document -> addVersion(document.liveVersion()));
-            workspaceRows.forEach(workspaces::putRow);
+            documents.forEach(document -> liveVersions.addVersion(document.liveVersion()));
+            workspaceRows.forEach((key, row) -> workspaces.putRow(key, row, true));
         }
     }
 
@@ -89,16 +139,16 @@ public final class VersionMap {
     /** Adds a document that was read after {@code readVersion} had been applied, unless it may have changed since. */
     synchronized void offerDocument(ByteString key, long liveVersion, long readVersion) {
         if (liveVersion <= readVersion && isUnchangedSince(key, readVersion)) {
-            addVersion(liveVersion);
+            liveVersions.addVersion(liveVersion);
         }
     }
 
-    /** Like {@link #offerDocument}. */
-    synchronized void offerWorkspace(ByteString key, WorkspaceRow row, long readVersion) {
+    /** Like {@link #offerDocument}. Only a row that a request needed {@code evicts} others. */
+    synchronized void offerWorkspace(ByteString key, WorkspaceRow row, long readVersion, boolean evicts) {
         if (row.getLatestVersion() != 0
                 && row.getLatestVersion() <= readVersion
                 && isUnchangedSince(key, readVersion)) {
-            workspaces.putRow(key, row);
+            workspaces.putRow(key, row, evicts);
         }
     }
 
@@ -106,8 +156,10 @@ public final class VersionMap {
         return workspaces.findRow(key);
     }
 
+    /** Removes the version of a purged row. It has no delta, so the stored set keeps it until the next pass. */
     public synchronized void removeVersion(long version) {
-        getBitmap(version).remove((int) version);
+        deltaBytes += Character.BYTES;
+        liveVersions.removeVersion(version);
     }
 
     /**
@@ -119,19 +171,11 @@ public final class VersionMap {
         if (workspace != null && request.getCandidateVersionsCount() == versions.length) {
             for (int index = 0; index < versions.length; index++) {
                 long candidate = request.getCandidateVersions(index);
-                versions[index] = getBitmap(candidate).contains((int) candidate) ? candidate : 0;
+                // The stored set can still have a version that was purged after a deletion of its workspace.
+                boolean live = candidate > workspace.getDeletedVersion() && liveVersions.containsVersion(candidate);
+                versions[index] = live ? candidate : 0;
             }
         }
         return workspace;
-    }
-
-    private void addVersion(long version) {
-        if (version != 0) {
-            getBitmap(version).add((int) version);
-        }
-    }
-
-    private RoaringBitmap getBitmap(long version) {
-        return liveVersions.computeIfAbsent((int) (version >>> Integer.SIZE), _ -> new RoaringBitmap());
     }
 }
