@@ -19,6 +19,8 @@ final class FlushPolicy {
     FlushPolicy(Duration maxFlushInterval) {
         checkInterval = maxFlushInterval.compareTo(MAX_CHECK_INTERVAL) < 0 ? maxFlushInterval : MAX_CHECK_INTERVAL;
         maxCheckCount = maxFlushInterval.dividedBy(MAX_CHECK_INTERVAL);
+        // The first check flushes, because a replica that has never flushed is copied again after a crash.
+        checkCount = maxCheckCount;
     }
 
     Duration getCheckInterval() {

@@ -11,8 +11,8 @@ class FlushPolicyTest {
     @Test
     void flushesByBytesAndAtLeastOncePerInterval() {
         assertThat(listFlushingChecks(Duration.ofMinutes(5), FlushPolicy.MIN_FLUSHED_BYTES / 4))
-                .containsExactly(4, 8, 12, 16, 20);
-        assertThat(listFlushingChecks(Duration.ofMinutes(5), 1)).containsExactly(10, 20);
+                .containsExactly(1, 5, 9, 13, 17);
+        assertThat(listFlushingChecks(Duration.ofMinutes(5), 1)).containsExactly(1, 11);
     }
 
     @Test
@@ -25,6 +25,7 @@ class FlushPolicyTest {
     void flushesOnceTheReplicaIsIdle() {
         FlushPolicy policy = new FlushPolicy(Duration.ofMinutes(5));
 
+        assertThat(policy.checkFlushDue(50)).isTrue();
         assertThat(policy.checkFlushDue(100)).isFalse();
         assertThat(policy.checkFlushDue(100)).isTrue();
     }
