@@ -1,11 +1,10 @@
 package com.worthwise.log;
 
-import com.worthwise.log.state.WorkspaceBudget;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
+import com.worthwise.log.state.WorkspaceBudget;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
@@ -26,7 +25,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What the partition replicas of one node share. Thread-safe. */
 final class LogContext {

@@ -1,7 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.log.state.VersionMapWriter;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.consensus.RepairSource;
@@ -24,6 +22,7 @@ import com.worthwise.log.state.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
+import com.worthwise.log.state.VersionMapWriter;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteStatistics;

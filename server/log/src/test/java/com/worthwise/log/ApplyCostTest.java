@@ -138,7 +138,12 @@ final class ApplyCostTest {
 
         int inMemoryCount = 0;
         for (ByteString workspaceKey : workspaceKeys) {
-            inMemoryCount += follower.state.checkVersionsInMemory(CheckVersionsRequest.newBuilder().setWorkspaceKey(workspaceKey).build()) == null ? 0 : 1;
+            inMemoryCount += follower.state.checkVersionsInMemory(CheckVersionsRequest.newBuilder()
+                                    .setWorkspaceKey(workspaceKey)
+                                    .build())
+                            == null
+                    ? 0
+                    : 1;
         }
         for (int index = 0; index < workspaceKeys.size(); index++) {
             CheckVersionsRequest check = CheckVersionsRequest.newBuilder()

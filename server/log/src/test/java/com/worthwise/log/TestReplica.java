@@ -1,8 +1,5 @@
 package com.worthwise.log;
 
-import com.worthwise.log.state.VersionMapWriter;
-import com.worthwise.log.state.WorkspaceBudget;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +19,8 @@ import com.worthwise.log.state.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
+import com.worthwise.log.state.VersionMapWriter;
+import com.worthwise.log.state.WorkspaceBudget;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.log.write.RowOverlay;
 import com.worthwise.log.write.WriteMemory;
@@ -49,7 +48,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -81,7 +79,7 @@ final class TestReplica implements PartitionState.Listener {
         this.database = database;
         this.partitionId = partitionId;
         state = new PartitionState(partitionId, database, versionMap, this);
- versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
+        versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
     }
 
     static Disk createSimulatedDisk() {
@@ -98,7 +96,7 @@ final class TestReplica implements PartitionState.Listener {
     void reload() {
         tail.clear();
         state = new PartitionState(partitionId, database, versionMap, this);
- versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
+        versionMapWriter = new VersionMapWriter(database, state, versionMap, 1);
     }
 
     long getAppliedVersion() {
@@ -194,8 +192,8 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     void runVersionMapWriteStep() {
- versionMapWriter.runStep();
- }
+        versionMapWriter.runStep();
+    }
 
     void loadVersionMap() {
         VersionMapLoader loader = new VersionMapLoader(state, versionMap);

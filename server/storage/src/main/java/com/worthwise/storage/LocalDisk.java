@@ -40,7 +40,7 @@ public final class LocalDisk extends StorageEngine {
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
                 MAX_CACHED_BLOB_RATIO * memoryBytes,
- MIN_INTERNED_BYTES);
+                MIN_INTERNED_BYTES);
         this.volume = volume;
     }
 

@@ -1,7 +1,5 @@
 package com.worthwise.storage;
 
-import com.worthwise.storage.intern.InterningDatabase;
-
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
@@ -18,6 +16,7 @@ import com.worthwise.storage.blob.BlobDatabase;
 import com.worthwise.storage.cache.CachingDatabase;
 import com.worthwise.storage.cache.RowMemory;
 import com.worthwise.storage.file.Volume;
+import com.worthwise.storage.intern.InterningDatabase;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,8 +54,8 @@ public class StorageEngine implements Disk {
             long writeBackBytes,
             long minBlobFileBytes,
             long maxCachedBlobBytes,
- int minInternedBytes) {
- interningLimits = new InterningDatabase.Limits(minInternedBytes, writeBackBytes);
+            int minInternedBytes) {
+        interningLimits = new InterningDatabase.Limits(minInternedBytes, writeBackBytes);
         this.volume = volume;
         this.rowStore = rowStore;
         this.tasks = tasks;
@@ -157,8 +156,7 @@ public class StorageEngine implements Disk {
     @Override
     public Database openDamagedDatabase(String path, List<Table> tables) {
         return BlobDatabase.isNeededFor(tables)
-                ? BlobDatabase.openDamagedDatabase(
-                        blobContext, path, tables, () -> openDamagedRows(path, tables))
+                ? BlobDatabase.openDamagedDatabase(blobContext, path, tables, () -> openDamagedRows(path, tables))
                 : openDamagedRows(path, tables);
     }
 
@@ -255,12 +253,17 @@ public class StorageEngine implements Disk {
     }
 
     private Database openRows(String path, List<Table> tables, @Nullable Runnable flushHook) {
-        return InterningDatabase.openDatabase(tables, interningLimits, tasks, allTables -> new CachingDatabase(
-                rowStore.openRows(path, allTables, flushHook), allTables, rowMemory, writeBackBytes, tasks));
+        return InterningDatabase.openDatabase(
+                tables,
+                interningLimits,
+                tasks,
+                allTables -> new CachingDatabase(
+                        rowStore.openRows(path, allTables, flushHook), allTables, rowMemory, writeBackBytes, tasks));
     }
 
     private Database openDamagedRows(String path, List<Table> tables) {
-        return InterningDatabase.openDatabase(tables, interningLimits, tasks, allTables -> rowStore.openDamagedRows(path, allTables));
+        return InterningDatabase.openDatabase(
+                tables, interningLimits, tasks, allTables -> rowStore.openDamagedRows(path, allTables));
     }
 
     private static int computeChecksum(byte[] record) {

@@ -144,7 +144,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             Settings settings = context.environment().getSettings();
             RandomGenerator random = context.environment().createRandom();
             FlushPolicy flushPolicy = new FlushPolicy(settings.get(StoreSettings.FLUSH_INTERVAL));
-            scheduleWithJitter(flushPolicy.getCheckInterval(), random, onCompletion -> flushIfDue(flushPolicy, onCompletion));
+            scheduleWithJitter(
+                    flushPolicy.getCheckInterval(), random, onCompletion -> flushIfDue(flushPolicy, onCompletion));
             Duration scrubInterval = settings.get(StoreSettings.SCRUB_INTERVAL);
             Scrubber scrubber =
                     new Scrubber(database, loop, context.environment().getBackgroundBudget());

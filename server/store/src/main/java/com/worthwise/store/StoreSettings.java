@@ -20,7 +20,9 @@ public final class StoreSettings {
                     + " 16MiB count as 16MiB.");
 
     public static final Setting<Duration> FLUSH_INTERVAL = Setting.ofDuration(
-            "store.flush_interval", "5m", "Longest time between flushes of a replica. One that has written 2 MiB, or has become idle, flushes after about 30 s.");
+            "store.flush_interval",
+            "5m",
+            "Longest time between flushes of a replica. One that has written 2 MiB, or has become idle, flushes after about 30 s.");
 
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
             "store.scrub_interval",

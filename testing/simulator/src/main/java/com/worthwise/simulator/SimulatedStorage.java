@@ -51,7 +51,7 @@ final class SimulatedStorage extends StorageEngine {
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
                 4 * CACHE_BYTES,
- MIN_INTERNED_BYTES);
+                MIN_INTERNED_BYTES);
         this.cacheSlabs = cacheSlabs;
     }
 

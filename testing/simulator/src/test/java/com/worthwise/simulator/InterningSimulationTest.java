@@ -125,7 +125,8 @@ class InterningSimulationTest {
     }
 
     private static void assertRows(DatabaseReader reader, Map<String, String> model) {
-        model.forEach((key, value) -> assertThat(reader.getValue(ROWS, toBytes(key))).isEqualTo(toBytes(value)));
+        model.forEach(
+                (key, value) -> assertThat(reader.getValue(ROWS, toBytes(key))).isEqualTo(toBytes(value)));
         Map<String, String> rows = new TreeMap<>();
         try (DatabaseReader.Cursor cursor = reader.openCursor(ROWS, NO_KEY, NO_KEY)) {
             while (cursor.advance()) {

@@ -1,7 +1,5 @@
 package com.worthwise.log.state;
 
-import com.worthwise.protocol.ReaderListInterning;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -12,6 +10,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PurgeRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ReaderListInterning;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.disk.DiskException;
@@ -40,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class LogTables {
-    public static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES).withInterning(new ReaderListInterning(_ -> Long.BYTES, DocumentRow.READERS_FIELD_NUMBER));
+    public static final Table ROWS = new Table("rows", Table.Layout.SMALL_VALUES)
+            .withInterning(new ReaderListInterning(_ -> Long.BYTES, DocumentRow.READERS_FIELD_NUMBER));
     public static final Table TEXTS = new Table("texts", Table.Layout.ARCHIVED_VALUES);
     public static final Table CHANGES = new Table("changes", Table.Layout.QUEUE);
     public static final Table PURGES = new Table("purges", Table.Layout.QUEUE);

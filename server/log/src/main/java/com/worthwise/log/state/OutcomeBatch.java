@@ -58,7 +58,8 @@ final class OutcomeBatch {
                 outcomes.getLastVersion(),
                 documentUpdates,
                 workspaceRows,
-                batch, databaseWrite);
+                batch,
+                databaseWrite);
     }
 
     private void addDocument(ChangeSpan span, @Nullable DatabaseReader unpurgedRows) {

@@ -1,14 +1,13 @@
 package com.worthwise.log.state;
 
-import com.worthwise.runtime.disk.DatabaseReader;
-import com.worthwise.runtime.disk.WriteBatch;
-import java.util.function.Consumer;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.protocol.message.CheckVersionsRequest;
+import com.worthwise.runtime.disk.DatabaseReader;
+import com.worthwise.runtime.disk.WriteBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -16,7 +16,7 @@ public final class WorkspaceBudget {
     /** Returns true if a table of {@code tableBytes} may grow by {@code addedBytes}, and then counts them. An empty one always may. */
     synchronized boolean tryReserveBytes(long tableBytes, long addedBytes) {
         long totalBytes = usedBytes + addedBytes;
- if (tableBytes > 0 && (totalBytes > maxBytes || isOverShare(tableBytes + addedBytes, totalBytes))) {
+        if (tableBytes > 0 && (totalBytes > maxBytes || isOverShare(tableBytes + addedBytes, totalBytes))) {
             return false;
         }
         usedBytes += addedBytes;

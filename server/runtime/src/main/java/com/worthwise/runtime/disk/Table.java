@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  * @param metricLabel distinguishes it from the tables with the same name in other kinds of database
  * @param interning locates the part of a value that is stored once for many rows, or null if values are stored whole
  */
-public record Table(String name, Layout layout, String metricLabel, @Nullable Interning interning) {
+public record Table(
+        String name,
+        Layout layout,
+        String metricLabel,
+        @Nullable Interning interning) {
     public Table(String name, Layout layout, String metricLabel) {
         this(name, layout, metricLabel, null);
     }

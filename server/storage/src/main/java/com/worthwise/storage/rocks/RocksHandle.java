@@ -85,7 +85,9 @@ final class RocksHandle {
         ColumnFamilyHandle family = families.get(table.name());
         if (family == null && ioSources.containsKey(table.name())) {
             throw new DiskException(
-                    DiskException.Kind.CORRUPT, "the damaged database " + directory + " lacks table " + table.name(), null);
+                    DiskException.Kind.CORRUPT,
+                    "the damaged database " + directory + " lacks table " + table.name(),
+                    null);
         }
         if (family == null) {
             throw new IllegalArgumentException("database " + directory + " has no table " + table.name());

@@ -1,18 +1,17 @@
 package com.worthwise.storage.rocks;
 
-import java.lang.reflect.Constructor;
-import org.rocksdb.MutableDBOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-
 import com.worthwise.runtime.disk.DiskException;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * Controls when a manifest is replaced, and checks its record types. RocksDB 11.8 interprets a record's type before it verifies the checksum, and

@@ -74,7 +74,7 @@ final class RocksResources {
                 .setBackgroundThreads(threadCount, Priority.LOW)
                 .setBackgroundThreads(threadCount, Priority.HIGH);
         databaseOptions = new DBOptions()
-.setMaxManifestFileSize(RocksManifest.MIN_REPLACED_BYTES)
+                .setMaxManifestFileSize(RocksManifest.MIN_REPLACED_BYTES)
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)

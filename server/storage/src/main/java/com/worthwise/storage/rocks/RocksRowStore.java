@@ -1,9 +1,5 @@
 package com.worthwise.storage.rocks;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.rocksdb.Options;
-
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.RowStore;
@@ -15,11 +11,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 

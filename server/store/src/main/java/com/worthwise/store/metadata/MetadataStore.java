@@ -1,7 +1,5 @@
 package com.worthwise.store.metadata;
 
-import com.worthwise.protocol.ReaderListInterning;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -9,6 +7,7 @@ import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.HeapSizes;
+import com.worthwise.protocol.ReaderListInterning;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.DocumentMetadata;
@@ -37,7 +36,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <pre>documents: document key -> row prefix | MetadataRow</pre>
  */
 final class MetadataStore implements Store {
-    static final Table DOCUMENTS = new Table("documents", Table.Layout.CLUSTERED_VALUES, "metadata").withInterning(new ReaderListInterning(_ -> DocumentRows.PREFIX_BYTES, MetadataRow.READERS_FIELD_NUMBER));
+    static final Table DOCUMENTS = new Table("documents", Table.Layout.CLUSTERED_VALUES, "metadata")
+            .withInterning(new ReaderListInterning(_ -> DocumentRows.PREFIX_BYTES, MetadataRow.READERS_FIELD_NUMBER));
 
     /** Bounds the stored rows that one read holds at a time. */
     private static final int MAX_SLICE_BYTES = 4 << 20;

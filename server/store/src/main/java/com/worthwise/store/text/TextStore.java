@@ -1,12 +1,10 @@
 package com.worthwise.store.text;
 
-
-import com.worthwise.protocol.ReaderListInterning;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.ReaderListInterning;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
@@ -40,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class TextStore {
-    static final Table DOCUMENTS = new Table("documents", Table.Layout.WRITE_MOSTLY_VALUES, "text_documents").withInterning(new ReaderListInterning(_ -> TextLayout.METADATA_OFFSET, MetadataRow.READERS_FIELD_NUMBER));
+    static final Table DOCUMENTS = new Table("documents", Table.Layout.WRITE_MOSTLY_VALUES, "text_documents")
+            .withInterning(new ReaderListInterning(_ -> TextLayout.METADATA_OFFSET, MetadataRow.READERS_FIELD_NUMBER));
     static final Table TEXTS = new Table("pages", Table.Layout.LARGE_VALUES);
 
     private final DatabaseReader database;

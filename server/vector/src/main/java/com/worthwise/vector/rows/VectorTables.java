@@ -1,17 +1,18 @@
 package com.worthwise.vector.rows;
 
-import com.worthwise.protocol.ReaderListInterning;
-import com.worthwise.extent.message.DocumentAccess;
-
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.ReaderListInterning;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Table;
 
 /** The tables of a vector replica. */
 public final class VectorTables {
     /** Document key to {@link DocumentRow}. */
-    public static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES).withInterning(new ReaderListInterning(row -> new DocumentRow(row).getAccessOffset(), DocumentAccess.READERS_FIELD_NUMBER));
+    public static final Table DOCUMENTS = new Table("documents", Table.Layout.SMALL_VALUES)
+            .withInterning(new ReaderListInterning(
+                    row -> new DocumentRow(row).getAccessOffset(), DocumentAccess.READERS_FIELD_NUMBER));
 
     /** See {@link VectorRows}. Its rows are in extents, and not in the storage engine. */
     public static final Table VECTORS = new Table("extents", Table.Layout.SCANNED_VALUES);
