@@ -26,8 +26,8 @@ class WorkspaceTableTest {
                 versions[index] = step;
                 table.putRow(createKey(index), createRow(step), true);
                 assertThat(table.findRow(createKey(index))).isEqualTo(createRow(step));
-            } else if (table.findRow(createKey(index)) instanceof WorkspaceRow row) {
-                assertThat(row.getLatestVersion()).isEqualTo(versions[index]);
+            } else if (table.findRow(createKey(index)) != null) {
+                assertThat(table.findRow(createKey(index))).isEqualTo(createRow(versions[index]));
                 hitCount++;
             }
         }

@@ -42,7 +42,8 @@ final class PartWriter {
         SequencedSet<ByteBuffer> usedPartKeys = null;
         for (int index = 0; index < mutations.size(); index++) {
             WriteBatch.Mutation mutation = mutations.get(index);
-            if (mutation instanceof WriteBatch.Put put && put.table().interning() instanceof Interning interning) {
+            if (mutation instanceof WriteBatch.Put put && put.table().interning() != null) {
+                Interning interning = put.table().interning();
                 Interning.Part part = findPart(interning, put);
                 if (part != null) {
                     if (rewritten == null || usedPartKeys == null) {
