@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AsciiAnalyzer {
     private static final int MAX_WORD_BYTES = 128;
+    private static final ThreadLocal<AsciiAnalyzer> INSTANCES = ThreadLocal.withInitial(AsciiAnalyzer::new);
 
     private final SingleToken token = new SingleToken();
     private final TokenStream stemmer = new PorterStemFilter(token);
@@ -28,6 +29,28 @@ final class AsciiAnalyzer {
         public boolean incrementToken() {
             return true;
         }
+    }
+
+    static AsciiAnalyzer getInstance() {
+        return INSTANCES.get();
+    }
+
+    /** Returns the hash of the term of one of the {@link PlainWords}. */
+    long hashStem(long wordHead, long wordTail) {
+        char[] buffer = term.resizeBuffer(PlainWords.MAX_WORD_BYTES);
+        for (int index = 0; index < Long.BYTES; index++) {
+            buffer[index] = (char) (wordHead >>> (index * Byte.SIZE) & 0xFF);
+            buffer[Long.BYTES + index] = (char) (wordTail >>> (index * Byte.SIZE) & 0xFF);
+        }
+        term.setLength(PlainWords.countPlainBytes(wordHead, wordTail));
+        runStemmer();
+        long head = 0;
+        long tail = 0;
+        for (int index = term.length() - 1; index >= 0; index--) {
+            tail = tail << Byte.SIZE | head >>> (Long.SIZE - Byte.SIZE);
+            head = head << Byte.SIZE | buffer[index];
+        }
+        return ChunkTerms.hashShortTerm(head, tail);
     }
 
     /** Returns null if the word has another form. The arguments are those of a {@link WordAnalyzer}. */
@@ -82,12 +105,16 @@ final class AsciiAnalyzer {
         return terms;
     }
 
-    private byte[] stemTerm() {
+    private void runStemmer() {
         try {
             stemmer.incrementToken();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private byte[] stemTerm() {
+        runStemmer();
         byte[] stem = new byte[term.length()];
         for (int index = 0; index < stem.length; index++) {
             stem[index] = (byte) term.buffer()[index];

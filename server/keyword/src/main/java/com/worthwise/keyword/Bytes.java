@@ -2,11 +2,10 @@ package com.worthwise.keyword;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.apache.lucene.util.BitUtil;
 
 /** Reads little-endian numbers at absolute offsets, whatever the byte order of the buffer. A VarHandle is up to twice as slow once it has seen both heap and direct buffers. */
 final class Bytes {
-    /** The valid bits of {@link #getBits}. */
-    static final int LOADED_BITS = 57;
 
     private Bytes() {}
 
@@ -28,6 +27,25 @@ final class Bytes {
     /** Returns a value whose low 57 bits are those from {@code bitOffset} on. Eight bytes must follow that offset. */
     static long getBits(ByteBuffer bytes, int bitOffset) {
         return getLong(bytes, bitOffset >>> 3) >>> (bitOffset & 7);
+    }
+
+    static long getBits(byte[] bytes, int bitOffset) {
+        return (long) BitUtil.VH_LE_LONG.get(bytes, bitOffset >>> 3) >>> (bitOffset & 7);
+    }
+
+    /** Returns the eight bytes from {@code offset} on, with zeros for those after the end of {@code bytes}. */
+    static long loadPadded(byte[] bytes, int offset) {
+        return offset + Long.BYTES <= bytes.length
+                ? (long) BitUtil.VH_LE_LONG.get(bytes, offset)
+                : packBytes(bytes, offset);
+    }
+
+    private static long packBytes(byte[] bytes, int offset) {
+        long packed = 0;
+        for (int index = bytes.length - 1; index >= offset; index--) {
+            packed = packed << Byte.SIZE | (bytes[index] & 0xFF);
+        }
+        return packed;
     }
 
     /** Returns the number of bits that {@code maxValue} needs. */

@@ -41,7 +41,14 @@ public final class ChunkTerms {
     }
 
     static long hashTerm(byte[] term) {
-        return HASHER.hashBytesToLong(term) >>> (Long.SIZE - HASH_BITS);
+        return term.length <= PlainWords.MAX_WORD_BYTES
+                ? hashShortTerm(Bytes.loadPadded(term, 0), Bytes.loadPadded(term, Long.BYTES))
+                : HASHER.hashBytesToLong(term) >>> (Long.SIZE - HASH_BITS);
+    }
+
+    /** The term has the form of {@link PlainWords}. A fixed size spares the hash function its branches. */
+    static long hashShortTerm(long head, long tail) {
+        return HASHER.hashLongLongToLong(head, tail) >>> (Long.SIZE - HASH_BITS);
     }
 
     static int getLength(ByteBuffer terms) {

@@ -9,7 +9,10 @@ public final class DocumentTerms {
 
     /** Visits the hash of every occurrence of a term in the UTF-8 {@code text}. */
     public static void visitHashes(byte[] text, LongConsumer visitor) {
-        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> visitor.accept(hash));
+        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
+            visitor.accept(hash);
+            return true;
+        });
     }
 
     /** {@code term} is one of {@link QueryTerms#getTerms}. */

@@ -33,8 +33,8 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
         /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
         public byte[] analyzeTerms() {
             TermCounter counter = new TermCounter();
-            TextAnalyzer.visitHashes(textReader.get(), (hash, _, _, _) -> counter.addTerm(hash, 1));
-            TextAnalyzer.visitHashes(title, (hash, _, _, _) -> counter.addTerm(hash, TITLE_WEIGHT));
+            counter.addText(textReader.get(), 1);
+            counter.addText(title, TITLE_WEIGHT);
             return counter.encodeTerms();
         }
     }
@@ -64,8 +64,8 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     /** People know a page by its file's name too, which differs from the title if the file starts with a heading. */
     static String joinTitleAndFileName(ByteString key, String title) {
         String documentId = Keys.getDocumentId(key);
-        Matcher suffix = PAGE_FILE_SUFFIX.matcher(documentId);
-        if (title.isEmpty() || !suffix.find()) {
+        Matcher suffix = documentId.indexOf('.') < 0 ? null : PAGE_FILE_SUFFIX.matcher(documentId);
+        if (title.isEmpty() || suffix == null || !suffix.find()) {
             return title;
         }
         String fileName = documentId.substring(documentId.lastIndexOf('/') + 1, suffix.start());

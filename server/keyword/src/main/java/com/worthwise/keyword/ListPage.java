@@ -145,17 +145,24 @@ final class ListPage {
         }
     }
 
-    void readPostings(Postings postings) {
-        postings.count = getBucketStart(bucketCount);
-        postings.ensureCapacity(postings.count);
+    /** Adds all postings to {@code target}, with {@code hash}. */
+    void readPostings(long hash, PackedPostings target) {
+        long[] postings = target.reserveElements(getBucketStart(bucketCount));
+        byte[] bytes = new byte[page.limit()];
+        page.get(0, bytes);
         int lowMask = (1 << lowBitCount) - 1;
+        int postingMask = (1 << postingBits) - 1;
+        int start = target.count;
         for (int bucket = 0, index = 0; bucket < bucketCount; bucket++) {
-            for (int end = getBucketStart(bucket + 1); index < end; index++) {
-                int posting = getPosting(index);
-                postings.ordinals[index] = firstOrdinal + (bucket << lowBitCount | (posting & lowMask));
-                postings.impacts[index] = getImpact(posting >>> lowBitCount);
+            int highBits = firstOrdinal + (bucket << lowBitCount);
+            for (int end = getBucketStart(bucket + 1); index != end; index++) {
+                int posting = (int) Bytes.getBits(bytes, index * postingBits) & postingMask;
+                // The frequency is the second byte of an impact.
+                int frequency = bytes[impactsOffset + (posting >>> lowBitCount) * Character.BYTES + 1] & 0xFF;
+                postings[start + index] = PackedPostings.createPosting(hash, highBits + (posting & lowMask), frequency);
             }
         }
+        target.count += getBucketStart(bucketCount);
     }
 
     private int getBucketStart(int bucket) {
@@ -173,8 +180,23 @@ final class ListPage {
         /** For each impact of the current page, its index in {@link #impacts} plus 1. */
         private final char[] impactNumbers = new char[Character.MAX_VALUE + 1];
 
-        /** Returns the size of the page in bytes. */
-        int writePage(Postings postings, RunOutput output) {
+        private final Postings postings = new Postings(0);
+        private final byte[] norms;
+
+        Builder(byte[] norms) {
+            this.norms = norms;
+        }
+
+        /** Writes {@link PackedPostings} of one term, and returns the size of the page in bytes. */
+        int writePage(long[] packed, int start, int end, RunOutput output) {
+            postings.count = end - start;
+            postings.ensureCapacity(postings.count);
+            for (int index = start; index < end; index++) {
+                int ordinal = PackedPostings.getOrdinal(packed[index]);
+                postings.ordinals[index - start] = ordinal;
+                postings.impacts[index - start] =
+                        Postings.createImpact(PackedPostings.getFrequency(packed[index]), norms[ordinal] & 0xFF);
+            }
             for (int index = 0; index < postings.count; index++) {
                 if (impactNumbers[postings.impacts[index]] == 0) {
                     impacts.add(postings.impacts[index]);

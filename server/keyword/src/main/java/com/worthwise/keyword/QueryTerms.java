@@ -40,12 +40,9 @@ public final class QueryTerms {
 
     /** Returns true if {@code text} has one of the terms, and not only another with the same hash. */
     public boolean matchesText(ByteString text) {
-        boolean[] found = {false};
-        TextAnalyzer.visitHashesWhile(
+        return !TextAnalyzer.visitHashes(
                 text.toByteArray(),
-                (hash, bytes, start, end) -> found[0] |= hashes.contains(hash) && matchesWord(bytes, start, end),
-                () -> !found[0]);
-        return found[0];
+                (hash, bytes, start, end) -> !hashes.contains(hash) || !matchesWord(bytes, start, end));
     }
 
     /** Returns true if a chunk of the document with {@code documentKey} and {@code title} has one of the terms by those. */

@@ -1,52 +1,65 @@
 package com.worthwise.keyword;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
-/** Reads all postings of a run in order, a term or a {@link ListPage} at a time. Consecutive positions can thus have one hash. */
-final class RunCursor {
-    /** Above every term hash. */
-    static final long END_HASH = Long.MAX_VALUE;
-
+/** Reads all postings of a run, and renumbers or drops their chunks as in a {@link MergeInput}. */
+final class RunCursor implements PostingStream {
     private final TermRun run;
     private final RunInput input;
-    private final Postings postings = new Postings(16);
-    private @Nullable TermPage termPage;
+    private final int[] newOrdinals;
+    private final TermPage termPage;
+    private final PackedPostings batch = new PackedPostings();
     private int nextPageIndex;
-    private long hash;
+    private int nextGroup;
 
-    /** Starts at the first term. */
-    RunCursor(TermRun run, RunInput input) {
-        this.run = run;
-        this.input = input;
-        advance();
+    RunCursor(MergeInput source) {
+        run = source.run();
+        input = source.input();
+        newOrdinals = source.newOrdinals();
+        termPage = new TermPage(run.getChunkCount());
     }
 
-    long getHash() {
-        return hash;
-    }
-
-    /** The caller may modify the result, which {@link #advance} overwrites. Its norms are not valid. */
-    Postings getPostings() {
-        return postings;
-    }
-
-    void advance() {
-        if (termPage == null || !termPage.hasTerm()) {
-            if (nextPageIndex == run.getPageCount()) {
-                hash = END_HASH;
-                return;
-            }
-            int pageIndex = nextPageIndex++;
-            ByteBuffer page = input.readRange(run.getPageOffset(pageIndex), run.getPageBytes(pageIndex));
-            if (run.isListPage(pageIndex)) {
-                hash = run.getFirstHash(pageIndex);
-                new ListPage(page, run.getFirstOrdinal(pageIndex)).readPostings(postings);
-                return;
-            }
-            termPage = new TermPage(page, run.getChunkCount());
+    @Override
+    public PackedPostings readBatch() {
+        batch.count = 0;
+        while (batch.count == 0 && hasUnreadPostings()) {
+            do {
+                readNextPart();
+            } while (batch.count < BATCH_SIZE && hasUnreadPostings());
+            renumberChunks();
         }
-        hash = termPage.getHash();
-        termPage.readPostings(postings);
+        return batch;
+    }
+
+    private boolean hasUnreadPostings() {
+        return nextGroup < termPage.getGroupCount() || nextPageIndex < run.getPageCount();
+    }
+
+    private void readNextPart() {
+        if (nextGroup < termPage.getGroupCount()) {
+            termPage.readGroup(nextGroup++, batch);
+            return;
+        }
+        int pageIndex = nextPageIndex++;
+        ByteBuffer page = input.readRange(run.getPageOffset(pageIndex), run.getPageBytes(pageIndex));
+        if (run.isListPage(pageIndex)) {
+            new ListPage(page, run.getFirstOrdinal(pageIndex)).readPostings(run.getFirstHash(pageIndex), batch);
+        } else {
+            termPage.openPage(page);
+            nextGroup = 0;
+        }
+    }
+
+    private void renumberChunks() {
+        long[] postings = batch.elements;
+        int keptCount = 0;
+        for (int index = 0, count = batch.count; index < count; index++) {
+            long posting = postings[index];
+            int newOrdinal = newOrdinals[PackedPostings.getOrdinal(posting)];
+            // The next posting overwrites a dropped one, because a branch would often be mispredicted.
+            postings[keptCount] = (posting & ~PackedPostings.ORDINAL_MASK) | (long) newOrdinal << Byte.SIZE;
+            keptCount += ~newOrdinal >>> 31;
+        }
+        batch.count = keptCount;
     }
 }

@@ -24,22 +24,25 @@ final class RunEncoder {
     private final int minListPageCount;
     /** Three elements for each page. */
     private final LongArrayList pageEntries = new LongArrayList();
-    /** Those of the current term that are not written yet. */
-    private final Postings postings = new Postings(64);
+    /** The unwritten postings of a term that can continue in the next batch. */
+    private final PackedPostings pending = new PackedPostings();
 
-    private long hash;
     private boolean hasListPage;
     private long termPageHash;
     private long sizeBytes;
 
     /** {@code lengths} has an element for each chunk. */
     RunEncoder(char[] lengths, RunOutput output) {
+        if (lengths.length >= 1 << PackedPostings.ORDINAL_BITS) {
+            throw new IllegalArgumentException(
+                    "chunkCount=" + lengths.length + " of a run must be below " + (1 << PackedPostings.ORDINAL_BITS));
+        }
         this.lengths = lengths;
         this.output = output;
         boolean compact = TermRun.isCompact(lengths.length);
         norms = compact ? null : writeLengthPages();
-        listPages = compact ? null : new ListPage.Builder();
-        termPages = new TermPage.Builder(lengths.length);
+        listPages = norms == null ? null : new ListPage.Builder(norms);
+        termPages = new TermPage.Builder(lengths.length, norms);
         termPageBytes = compact ? COMPACT_TERM_PAGE_BYTES : LARGE_TERM_PAGE_BYTES;
         minListPageCount = Math.clamp(
                 MIN_POSTINGS_PER_WINDOW * (long) (lengths.length >>> ListPage.WINDOW_BITS),
@@ -47,31 +50,36 @@ final class RunEncoder {
                 ListPage.TARGET_POSTING_COUNT);
     }
 
-    /** Ends the previous term. A term without postings is omitted. */
-    void startTerm(long termHash) {
-        if (postings.count > 0) {
-            if (listPages != null && (hasListPage || postings.count >= minListPageCount)) {
-                writeListPage(listPages);
-            } else {
-                addToTermPage();
+    /** Adds the first {@code count} of {@code postings}, which are ascending {@link PackedPostings} above all earlier ones. */
+    void addPostings(long[] postings, int count) {
+        if (count == 0) {
+            return;
+        }
+        int start = 0;
+        if (pending.count > 0) {
+            start = findTermEnd(postings, 0, count, pending.elements[0]);
+            pending.addPostings(postings, 0, start);
+            if (start < count) {
+                writePendingTerm();
             }
         }
-        hash = termHash;
-        hasListPage = false;
-    }
-
-    void addPosting(int ordinal, int frequency) {
-        if (postings.count >= ListPage.TARGET_POSTING_COUNT
-                && listPages != null
-                && ListPage.getWindowStart(ordinal) > postings.ordinals[postings.count - 1]) {
-            writeListPage(listPages);
+        for (int end;
+                (end = findTermEnd(postings, start, count, postings[Math.min(start, count - 1)])) < count;
+                start = end) {
+            writeTerm(postings, start, end);
         }
-        postings.addPosting(
-                ordinal, Postings.createImpact(frequency, norms == null ? 0 : Byte.toUnsignedInt(norms[ordinal])));
+        pending.addPostings(postings, start, count);
+        int writtenCount = listPages == null ? 0 : writeFullListPages(listPages, pending.elements, 0, pending.count);
+        if (writtenCount > 0) {
+            pending.count -= writtenCount;
+            System.arraycopy(pending.elements, writtenCount, pending.elements, 0, pending.count);
+        }
     }
 
     RunSize finishRun() {
-        startTerm(RunCursor.END_HASH);
+        if (pending.count > 0) {
+            writePendingTerm();
+        }
         flushTermPage();
         BitWriter root = new BitWriter();
         long totalLength = 0;
@@ -103,15 +111,49 @@ final class RunEncoder {
         return chunkNorms;
     }
 
-    private void addToTermPage() {
-        if (postings.count >= MIN_LONG_LIST_COUNT || termPages.estimateSizeBytes() >= termPageBytes) {
+    /** Returns the index of the first posting from {@code start} on whose hash exceeds that of {@code posting}, or {@code count}. */
+    private static int findTermEnd(long[] postings, int start, int count, long posting) {
+        long maxPosting = posting | ((1L << PackedPostings.HASH_SHIFT) - 1);
+        int end = start;
+        while (end != count && postings[end] <= maxPosting) {
+            end++;
+        }
+        return end;
+    }
+
+    private void writePendingTerm() {
+        writeTerm(pending.elements, 0, pending.count);
+        pending.count = 0;
+    }
+
+    /** Writes the postings of a term, or the last of them. */
+    private void writeTerm(long[] postings, int start, int end) {
+        if (listPages != null && (hasListPage || end - start >= minListPageCount)) {
+            writeListPage(listPages, postings, writeFullListPages(listPages, postings, start, end), end);
+            hasListPage = false;
+            return;
+        }
+        if (end - start >= MIN_LONG_LIST_COUNT || termPages.estimateSizeBytes() >= termPageBytes) {
             flushTermPage();
         }
         if (termPages.isEmpty()) {
-            termPageHash = hash;
+            termPageHash = PackedPostings.getHash(postings[start]);
         }
-        termPages.addTerm(hash, postings);
-        postings.count = 0;
+        termPages.addTerm(postings, start, end);
+    }
+
+    /** Writes those pages of one term that further postings follow. Returns the index of the first unwritten posting. */
+    private int writeFullListPages(ListPage.Builder builder, long[] postings, int start, int end) {
+        int pageStart = start;
+        for (int index = start + ListPage.TARGET_POSTING_COUNT; index < end; index++) {
+            if (ListPage.getWindowStart(PackedPostings.getOrdinal(postings[index]))
+                    > PackedPostings.getOrdinal(postings[index - 1])) {
+                writeListPage(builder, postings, pageStart, index);
+                pageStart = index;
+                index += ListPage.TARGET_POSTING_COUNT - 1;
+            }
+        }
+        return pageStart;
     }
 
     private void flushTermPage() {
@@ -120,15 +162,14 @@ final class RunEncoder {
         }
     }
 
-    private void writeListPage(ListPage.Builder builder) {
+    private void writeListPage(ListPage.Builder builder, long[] postings, int start, int end) {
         flushTermPage();
         addPageEntry(
-                hash,
-                builder.writePage(postings, output),
-                postings.count,
-                ListPage.getWindowStart(postings.ordinals[0]));
+                PackedPostings.getHash(postings[start]),
+                builder.writePage(postings, start, end, output),
+                end - start,
+                ListPage.getWindowStart(PackedPostings.getOrdinal(postings[start])));
         hasListPage = true;
-        postings.count = 0;
     }
 
     private void addPageEntry(long firstHash, int pageBytes, int postingCount, int firstOrdinal) {

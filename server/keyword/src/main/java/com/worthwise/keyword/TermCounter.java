@@ -17,7 +17,15 @@ final class TermCounter {
     private int termCount;
     private int length;
 
-    void addTerm(long hash, int frequency) {
+    /** Counts each occurrence of a term in {@code text} as {@code weight} occurrences. */
+    void addText(byte[] text, int weight) {
+        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
+            addTerm(hash, weight);
+            return true;
+        });
+    }
+
+    private void addTerm(long hash, int frequency) {
         length += frequency;
         int slot = findSlot(hash);
         // Half of the terms of a text are new, so a branch on that would often be mispredicted.

@@ -124,11 +124,14 @@ sealed interface TermList {
 
         @Override
         public void markChunks(BitSet chunks) {
-            Postings postings = new Postings(0);
+            PackedPostings postings = new PackedPostings();
             for (ListPage page : pages) {
                 if (page != null) {
-                    page.readPostings(postings);
-                    new Decoded(postings).markChunks(chunks);
+                    postings.count = 0;
+                    page.readPostings(0, postings);
+                    for (int index = 0; index < postings.count; index++) {
+                        chunks.set(PackedPostings.getOrdinal(postings.elements[index]));
+                    }
                 }
             }
         }

@@ -2,155 +2,177 @@ package com.worthwise.keyword;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reader of a page of a {@link TermRun} with consecutive terms and their postings. For use by one thread.
+ * A reader of the pages of a {@link TermRun} that have consecutive terms and their postings. For use by one thread.
  *
  * <pre>
- * page    = group... | padding to a byte | restart point... | term count (4 bytes) | CRC-32C
- * group   = list of each of 32 terms | header
- * header  = bits of the lists (gamma) | width (6 bits) | difference of each further term hash from the previous (width bits)
- * list    = posting count (gamma) | bits of the postings, if there are over 2 (gamma) | posting...
- * posting = ordinals skipped (Rice) | frequency (gamma) | norm, unless the run is compact (8 bits)
- * restart point = bit offset of a header (4 bytes) | first term hash of its group (4 bytes)
+ * page    = group... | restart point... | term count (2 bytes) | CRC-32C
+ * group   = Rice parameter (5 bits) | hashes skipped before each further one of 32 terms (Rice) | padding to a byte | list... | padding
+ * list    = posting count (gamma) | bits of the postings, if there are over 8 (6 bits more than the count has) | posting...
+ * posting = {@link PostingCode} | norm, unless the run is compact (8 bits)
+ * restart point = first term hash of a group (4 bytes) | its offset (2 bytes)
  * </pre>
  */
 final class TermPage {
     private static final int GROUP_SIZE = 32;
-    private static final int WIDTH_BITS = 6;
-    private static final int OFFSET_BITS = Long.SIZE - ChunkTerms.HASH_BITS;
-    private static final int MAX_UNSIZED_POSTING_COUNT = 2;
+    private static final int PARAMETER_BITS = 5;
+    private static final int RESTART_POINT_BYTES = Integer.BYTES + Character.BYTES;
+    private static final int MAX_UNSIZED_POSTING_COUNT = 8;
+    /** The bit count of one posting fits into this many bits. */
+    private static final int POSTING_SIZE_BITS = 6;
 
-    private final ByteBuffer page;
-    private final BitReader reader;
     private final int chunkCount;
     private final int normBits;
-    private final int termCount;
-    private final int restartsOffset;
+    /** Reads a copy of the current group, because the bounds checks of a buffer cost more than the copy. */
+    private final BitReader reader = new BitReader();
 
-    // The reader is at the list of the term at termIndex.
-    private int termIndex;
-    private long hash;
-    private int differenceOffset;
-    private int differenceBits;
+    private final long[] groupHashes = new long[GROUP_SIZE];
+    private ByteBuffer page = ByteBuffer.allocate(0);
+    private int termCount;
+    private int restartsOffset;
 
-    /** Starts at the first term. {@code chunkCount} is that of the run. */
-    TermPage(ByteBuffer bytes, int chunkCount) {
-        page = bytes.slice();
-        reader = new BitReader(page);
+    /** {@code chunkCount} is that of the run. */
+    TermPage(int chunkCount) {
         this.chunkCount = chunkCount;
         normBits = getNormBits(chunkCount);
-        int countOffset = page.limit() - TermRun.CHECKSUM_BYTES - Integer.BYTES;
-        termCount = Bytes.getInt(page, countOffset);
-        restartsOffset = countOffset - Math.ceilDiv(termCount, GROUP_SIZE) * Long.BYTES;
-        startGroup(0);
     }
 
-    boolean hasTerm() {
-        return termIndex < termCount;
+    void openPage(ByteBuffer bytes) {
+        page = bytes.slice();
+        int countOffset = page.limit() - TermRun.CHECKSUM_BYTES - Character.BYTES;
+        termCount = Bytes.getChar(page, countOffset);
+        restartsOffset = countOffset - getGroupCount() * RESTART_POINT_BYTES;
     }
 
-    long getHash() {
-        return hash;
+    int getGroupCount() {
+        return Math.ceilDiv(termCount, GROUP_SIZE);
     }
 
-    /** Moves to the term with {@code targetHash}. Returns false if there is none, after which only this method may be called. */
-    boolean seekTerm(long targetHash) {
+    /** Returns null if the page lacks the term with {@code hash}. The norms of a compact run are 0. */
+    @Nullable
+    Postings findPostings(long hash) {
         int group = 0;
-        for (int count = Math.ceilDiv(termCount, GROUP_SIZE); count > 1; count -= count / 2) {
-            group += getRestartPoint(group + count / 2) >>> OFFSET_BITS <= targetHash ? count / 2 : 0;
+        for (int count = getGroupCount(); count > 1; count -= count / 2) {
+            group += getFirstHash(group + count / 2) <= hash ? count / 2 : 0;
         }
-        startGroup(group);
-        int lastIndex = Math.min(termCount, termIndex + GROUP_SIZE) - 1;
-        while (hash < targetHash && termIndex < lastIndex) {
-            advanceTerm();
-        }
-        if (hash != targetHash) {
-            return false;
-        }
-        for (int index = termIndex % GROUP_SIZE; index > 0; index--) {
-            skipList();
-        }
-        return true;
-    }
-
-    /** Decodes the current term into {@code postings}, and moves to the next one. The norms of a compact run are 0. */
-    void readPostings(Postings postings) {
-        int count = reader.readGamma();
-        if (count > MAX_UNSIZED_POSTING_COUNT) {
-            reader.readGamma();
-        }
-        postings.ensureCapacity(count);
-        postings.count = count;
-        reader.readPostings(postings, getRiceParameter(chunkCount, count), normBits);
-        if (termIndex + 1 == termCount) {
+        int groupSize = loadGroup(group);
+        int termIndex = 0;
+        while (termIndex < groupSize && groupHashes[termIndex] < hash) {
             termIndex++;
-        } else if ((termIndex + 1) % GROUP_SIZE == 0) {
-            startGroup(termIndex / GROUP_SIZE + 1);
-        } else {
-            advanceTerm();
+        }
+        if (termIndex == groupSize || groupHashes[termIndex] != hash) {
+            return null;
+        }
+        PackedPostings packed = new PackedPostings();
+        for (int index = 0; index <= termIndex; index++) {
+            int count = reader.readGamma();
+            int sizeBits = readListSize(count);
+            packed.count = 0;
+            if (index < termIndex && sizeBits > 0) {
+                reader.bitOffset += sizeBits;
+            } else {
+                readList(count, 0, 0xFF, packed);
+            }
+        }
+        Postings postings = new Postings(packed.count);
+        for (int index = 0; index < packed.count; index++) {
+            long posting = packed.elements[index];
+            postings.ordinals[index] = PackedPostings.getOrdinal(posting);
+            postings.impacts[index] =
+                    Postings.createImpact(PackedPostings.getFrequency(posting), (int) PackedPostings.getHash(posting));
+        }
+        postings.count = packed.count;
+        return postings;
+    }
+
+    /** Adds the postings of all terms of {@code group} to {@code target}. */
+    void readGroup(int group, PackedPostings target) {
+        for (int index = 0, groupSize = loadGroup(group); index < groupSize; index++) {
+            int count = reader.readGamma();
+            readListSize(count);
+            readList(count, groupHashes[index], 0, target);
         }
     }
 
-    private void skipList() {
-        int count = reader.readGamma();
-        if (count > MAX_UNSIZED_POSTING_COUNT) {
-            int sizeBits = reader.readGamma();
-            reader.bitOffset += sizeBits;
-            return;
-        }
-        for (int index = 0; index < count; index++) {
-            reader.readRice(getRiceParameter(chunkCount, count));
-            reader.readGamma();
-            reader.bitOffset += normBits;
-        }
+    private int readListSize(int count) {
+        return count > MAX_UNSIZED_POSTING_COUNT ? (int) reader.readBits(countSizeBits(count)) : 0;
     }
 
-    private void startGroup(int group) {
-        long restartPoint = getRestartPoint(group);
-        int headerOffset = (int) restartPoint;
-        termIndex = group * GROUP_SIZE;
-        hash = restartPoint >>> OFFSET_BITS;
-        reader.bitOffset = headerOffset;
-        int listBits = reader.readGamma();
-        differenceBits = (int) reader.readBits(WIDTH_BITS);
-        differenceOffset = reader.bitOffset;
-        reader.bitOffset = headerOffset - listBits;
+    /** The hash of each added posting is {@code hash}, combined with the bits {@code normMask} of its norm. */
+    private void readList(int count, long hash, int normMask, PackedPostings target) {
+        long[] postings = target.reserveElements(count);
+        byte[] bytes = reader.bytes;
+        int offset = reader.bitOffset;
+        int context = PostingCode.getFirstContext(chunkCount, count);
+        int mask = normMask & ((1 << normBits) - 1);
+        int ordinal = -1;
+        int index = target.count;
+        target.count += count;
+        // The JIT compiler would give a counted loop a prologue and an epilogue, which cost more than a typical list.
+        do {
+            long bits = Bytes.getBits(bytes, offset);
+            int decoding = PostingCode.findDecoding(context, bits);
+            int bitCount = PostingCode.getBitCount(decoding);
+            offset += bitCount + normBits;
+            ordinal += 1 + PostingCode.decodeSkippedCount(decoding, bits);
+            postings[index] = PackedPostings.createPosting(
+                    hash | (bits >>> bitCount & mask), ordinal, PostingCode.decodeFrequency(decoding, bits));
+            context |= PostingCode.LATER_CONTEXT;
+        } while (++index != target.count);
+        reader.bitOffset = offset;
     }
 
-    private void advanceTerm() {
-        hash += Bytes.getBits(page, differenceOffset) & ((1L << differenceBits) - 1);
-        differenceOffset += differenceBits;
-        termIndex++;
+    /** Decodes the hashes, moves to the first list, and returns the number of terms. */
+    private int loadGroup(int group) {
+        int start = getGroupOffset(group);
+        // A restart point, the term count and the checksum provide the bytes that the reader needs after the last
+        // group.
+        int sizeBytes = (group + 1 < getGroupCount() ? getGroupOffset(group + 1) : restartsOffset) - start + Long.BYTES;
+        reader.bytes = ArrayUtil.growNoCopy(reader.bytes, sizeBytes);
+        page.get(start, reader.bytes, 0, sizeBytes);
+        reader.bitOffset = 0;
+        int groupSize = Math.min(GROUP_SIZE, termCount - group * GROUP_SIZE);
+        groupHashes[0] = getFirstHash(group);
+        reader.readAscendingValues(groupHashes, groupSize, (int) reader.readBits(PARAMETER_BITS));
+        reader.bitOffset += -reader.bitOffset & 7;
+        return groupSize;
     }
 
-    private long getRestartPoint(int group) {
-        return Bytes.getLong(page, restartsOffset + group * Long.BYTES);
+    private long getFirstHash(int group) {
+        return Integer.toUnsignedLong(Bytes.getInt(page, restartsOffset + group * RESTART_POINT_BYTES));
+    }
+
+    private int getGroupOffset(int group) {
+        return Bytes.getChar(page, restartsOffset + group * RESTART_POINT_BYTES + Integer.BYTES);
+    }
+
+    private static int countSizeBits(int postingCount) {
+        return Bytes.countBits(postingCount) + POSTING_SIZE_BITS;
     }
 
     private static int getNormBits(int chunkCount) {
         return TermRun.isCompact(chunkCount) ? 0 : Byte.SIZE;
     }
 
-    /** Approximates the binary logarithm of the mean gap, without a division. */
-    private static int getRiceParameter(int chunkCount, int postingCount) {
-        int shift = Integer.numberOfLeadingZeros(postingCount) - Integer.numberOfLeadingZeros(chunkCount);
-        return Math.max(0, postingCount << shift > chunkCount - (chunkCount >>> 2) ? shift - 1 : shift);
-    }
-
-    /** Builds the term pages of one run, one at a time. */
+    /** Builds the term pages of one run, one at a time. A page must end before a term that would start 64 KiB into it. */
     static final class Builder {
         private final BitWriter writer = new BitWriter();
+        /** The lists of the current group. */
+        private final BitWriter lists = new BitWriter();
+
         private final LongArrayList restartPoints = new LongArrayList();
         private final long[] groupHashes = new long[GROUP_SIZE];
         private final int chunkCount;
-        private final int normBits;
+        private final byte @Nullable [] norms;
         private int termCount;
-        private int groupOffset;
 
-        Builder(int chunkCount) {
+        /** {@code norms} is null for a compact run. */
+        Builder(int chunkCount, byte @Nullable [] norms) {
             this.chunkCount = chunkCount;
-            normBits = getNormBits(chunkCount);
+            this.norms = norms;
         }
 
         boolean isEmpty() {
@@ -158,26 +180,23 @@ final class TermPage {
         }
 
         int estimateSizeBytes() {
-            return writer.getSizeBits() / Byte.SIZE + restartPoints.size() * Long.BYTES;
+            return (writer.getSizeBits() + lists.getSizeBits()) / Byte.SIZE
+                    + restartPoints.size() * RESTART_POINT_BYTES;
         }
 
-        /** {@code hash} must exceed those added before, and {@code postings} must not be empty. */
-        void addTerm(long hash, Postings postings) {
-            int lowBitCount = getRiceParameter(chunkCount, postings.count);
-            writer.writeGamma(postings.count);
-            if (postings.count > MAX_UNSIZED_POSTING_COUNT) {
-                writer.writeGamma(countPostingBits(postings, lowBitCount));
+        /** Adds the {@link PackedPostings} of one term, whose hash must exceed those added before. There must be at least one. */
+        void addTerm(long[] postings, int start, int end) {
+            int count = end - start;
+            lists.writeGamma(count);
+            if (count > MAX_UNSIZED_POSTING_COUNT) {
+                int sizeOffset = lists.getSizeBits();
+                lists.writeBits(0, countSizeBits(count));
+                lists.writePostings(postings, start, end, PostingCode.getFirstContext(chunkCount, count), norms);
+                lists.setBits(sizeOffset, lists.getSizeBits() - sizeOffset - countSizeBits(count));
+            } else {
+                lists.writePostings(postings, start, end, PostingCode.getFirstContext(chunkCount, count), norms);
             }
-            int previousOrdinal = -1;
-            for (int index = 0; index < postings.count; index++) {
-                writer.writeRice(postings.ordinals[index] - previousOrdinal - 1, lowBitCount);
-                writer.writeGamma(Postings.getFrequency(postings.impacts[index]));
-                if (normBits > 0) {
-                    writer.writeBits(Postings.getNorm(postings.impacts[index]), normBits);
-                }
-                previousOrdinal = postings.ordinals[index];
-            }
-            groupHashes[termCount++ % GROUP_SIZE] = hash;
+            groupHashes[termCount++ % GROUP_SIZE] = PackedPostings.getHash(postings[start]);
             if (termCount % GROUP_SIZE == 0) {
                 finishGroup(GROUP_SIZE);
             }
@@ -188,39 +207,25 @@ final class TermPage {
             if (termCount % GROUP_SIZE != 0) {
                 finishGroup(termCount % GROUP_SIZE);
             }
-            writer.alignToByte();
-            restartPoints.forEach(writer::writeLong);
-            writer.writeInt(termCount);
+            for (int index = 0; index < restartPoints.size(); index++) {
+                writer.writeBits(restartPoints.getLong(index), RESTART_POINT_BYTES * Byte.SIZE);
+            }
+            writer.writeBits(termCount, Character.SIZE);
             restartPoints.clear();
             termCount = 0;
-            groupOffset = 0;
             return writer.flushWithChecksum(output);
         }
 
-        private int countPostingBits(Postings postings, int lowBitCount) {
-            int bitCount = postings.count * (1 + lowBitCount + normBits);
-            int previousOrdinal = -1;
-            for (int index = 0; index < postings.count; index++) {
-                bitCount += ((postings.ordinals[index] - previousOrdinal - 1) >>> lowBitCount)
-                        + BitWriter.countGammaBits(Postings.getFrequency(postings.impacts[index]));
-                previousOrdinal = postings.ordinals[index];
-            }
-            return bitCount;
-        }
-
         private void finishGroup(int groupSize) {
-            long allDifferences = 0;
+            restartPoints.add((long) (writer.getSizeBits() / Byte.SIZE) << Integer.SIZE | groupHashes[0]);
+            // The best parameter is a little below the logarithm of the mean.
+            int lowBitCount =
+                    Math.max(0, Bytes.countBits((groupHashes[groupSize - 1] - groupHashes[0]) / groupSize) - 1);
+            writer.writeBits(lowBitCount, PARAMETER_BITS);
             for (int index = 1; index < groupSize; index++) {
-                allDifferences |= groupHashes[index] - groupHashes[index - 1];
+                writer.writeRice(groupHashes[index] - groupHashes[index - 1] - 1, lowBitCount);
             }
-            int width = Bytes.countBits(allDifferences);
-            restartPoints.add(groupHashes[0] << OFFSET_BITS | writer.getSizeBits());
-            writer.writeGamma(writer.getSizeBits() - groupOffset);
-            writer.writeBits(width, WIDTH_BITS);
-            for (int index = 1; index < groupSize; index++) {
-                writer.writeBits(groupHashes[index] - groupHashes[index - 1], width);
-            }
-            groupOffset = writer.getSizeBits();
+            writer.moveBytesFrom(lists);
         }
     }
 }

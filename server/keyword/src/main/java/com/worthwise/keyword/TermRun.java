@@ -2,6 +2,7 @@ package com.worthwise.keyword;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -77,11 +78,13 @@ public final class TermRun {
         for (int ordinal = 0; ordinal < chunkCount; ordinal++) {
             digests[ordinal] = lengths[ordinal];
         }
-        for (RunCursor cursor = new RunCursor(this, input); cursor.getHash() != RunCursor.END_HASH; cursor.advance()) {
-            Postings postings = cursor.getPostings();
-            for (int index = 0; index < postings.count; index++) {
-                digests[postings.ordinals[index]] +=
-                        ChunkTerms.digestTerm(cursor.getHash(), Postings.getFrequency(postings.impacts[index]));
+        RunCursor cursor = new RunCursor(
+                new MergeInput(this, IntStream.range(0, chunkCount).toArray(), input));
+        for (PackedPostings batch; (batch = cursor.readBatch()).count > 0; ) {
+            for (int index = 0; index < batch.count; index++) {
+                long posting = batch.elements[index];
+                digests[PackedPostings.getOrdinal(posting)] +=
+                        ChunkTerms.digestTerm(PackedPostings.getHash(posting), PackedPostings.getFrequency(posting));
             }
         }
         return digests;

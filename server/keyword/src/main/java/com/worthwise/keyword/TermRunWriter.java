@@ -12,11 +12,7 @@ public final class TermRunWriter {
     /** More chunks are written in parts and merged, which bounds the memory of the sort. */
     private static final int MAX_SORTED_CHUNK_COUNT = 4096;
 
-    // A sorted posting is a term hash, an ordinal and a frequency.
-    private static final int HASH_SHIFT = 23;
-    private static final int ORDINAL_MASK = (1 << (HASH_SHIFT - Byte.SIZE)) - 1;
-
-    /** A merge compares all its inputs for each term. */
+    /** A merge holds a page and a batch of each input. */
     private static final int MAX_PART_COUNT = 16;
 
     private TermRunWriter() {}
@@ -33,14 +29,7 @@ public final class TermRunWriter {
             postingCount += ChunkTerms.getTermCount(chunkTerms.get(ordinal));
         }
         RunEncoder encoder = new RunEncoder(lengths, output);
-        long hash = -1;
-        for (long posting : sortPostings(chunkTerms, postingCount)) {
-            if (posting >>> HASH_SHIFT != hash) {
-                hash = posting >>> HASH_SHIFT;
-                encoder.startTerm(hash);
-            }
-            encoder.addPosting((int) (posting >>> Byte.SIZE) & ORDINAL_MASK, ChunkTerms.getFrequency(posting));
-        }
+        encoder.addPostings(sortPostings(chunkTerms, postingCount), postingCount);
         return encoder.finishRun();
     }
 
@@ -71,12 +60,12 @@ public final class TermRunWriter {
                 long term = ChunkTerms.getTerm(terms, index);
                 long hash = ChunkTerms.getHash(term);
                 postings[bucketEnds[(int) (hash >>> bucketShift)]++] =
-                        hash << HASH_SHIFT | (long) ordinal << Byte.SIZE | ChunkTerms.getFrequency(term);
+                        PackedPostings.createPosting(hash, ordinal, ChunkTerms.getFrequency(term));
             }
         }
         for (int index = 1; index < postingCount; index++) {
             if (postings[index] < postings[index - 1]) {
-                int bucket = (int) (postings[index] >>> (HASH_SHIFT + bucketShift));
+                int bucket = (int) (PackedPostings.getHash(postings[index]) >>> bucketShift);
                 Arrays.sort(postings, bucket == 0 ? 0 : bucketEnds[bucket - 1], bucketEnds[bucket]);
             }
         }

@@ -103,15 +103,15 @@ public final class TermSearch {
                 liveLength -= run.getLength(ordinal);
             }
         }
+        TermPage page = new TermPage(run.getChunkCount());
         for (int index = 0; index < hashes.length; index++) {
             int termIndex = index;
             int pageIndex = run.findPage(hashes[index]);
             if (pageIndex >= 0 && !run.isListPage(pageIndex)) {
                 batch.requestPage(target.sourceIndex, run, pageIndex, bytes -> {
-                    TermPage page = new TermPage(bytes, run.getChunkCount());
-                    if (page.seekTerm(hashes[termIndex])) {
-                        Postings postings = new Postings(0);
-                        page.readPostings(postings);
+                    page.openPage(bytes);
+                    Postings postings = page.findPostings(hashes[termIndex]);
+                    if (postings != null) {
                         if (compact) {
                             addNormsAndDropDeadChunks(postings, run, deadChunks);
                         }

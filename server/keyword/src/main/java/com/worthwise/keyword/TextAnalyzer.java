@@ -5,13 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.EncodedData;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import org.apache.lucene.util.BitUtil;
 
 /** Divides UTF-8 text into words at ASCII spaces and punctuation, and passes them to a {@link WordAnalyzer}. Thread-safe. */
 final class TextAnalyzer {
     private static final WordCache CACHE = new WordCache();
-    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private static final byte SEPARATOR = 0;
     private static final byte CONNECTOR = 1;
@@ -21,34 +18,48 @@ final class TextAnalyzer {
 
     private static final byte[] BYTE_CLASSES = classifyBytes();
 
-    interface WordVisitor {
-        /** Returns false to omit the remaining words. */
-        boolean visitWord(int start, int end);
+    interface HashVisitor {
+        /** The term is one of the word from {@code start} to {@code end} of {@code text}. Returns false to omit the remaining terms. */
+        boolean visitHash(long hash, byte[] text, int start, int end);
     }
 
     private TextAnalyzer() {}
 
-    /** Visits the hash of every occurrence of a term in the text or title of a document. Encoded data has none. */
-    static void visitHashes(byte[] fullText, WordCache.HashVisitor visitor) {
-        visitHashesWhile(fullText, visitor, () -> true);
-    }
-
-    /** The same, but stops after a word if {@code continues} is false. */
-    static void visitHashesWhile(byte[] fullText, WordCache.HashVisitor visitor, BooleanSupplier continues) {
+    /** Visits the hash of every occurrence of a term in the text or title of a document. Returns false if {@code visitor} did. Encoded data has no terms. */
+    static boolean visitHashes(byte[] fullText, HashVisitor visitor) {
         byte[] text = removeEncodedData(fullText);
-        visitWords(text, (start, end) -> {
-            CACHE.visitHashes(text, start, end, visitor);
-            return continues.getAsBoolean();
-        });
+        for (int position = findWordStart(text, 0); position < text.length; position = findWordStart(text, position)) {
+            long head = PlainWords.lowerFirstByte(Bytes.loadPadded(text, position));
+            long tail = Bytes.loadPadded(text, position + Long.BYTES);
+            int length = PlainWords.countPlainBytes(head, tail);
+            int start = findLeadingPoint(text, position);
+            int end = position + length;
+            if (start == position && endsWord(text, end)) {
+                if (!visitor.visitHash(PlainWords.hashWord(head, tail, length, text, end), text, start, end)) {
+                    return false;
+                }
+            } else {
+                end = findWordEnd(text, position);
+                for (long hash : CACHE.listHashes(text, start, end)) {
+                    if (!visitor.visitHash(hash, text, start, end)) {
+                        return false;
+                    }
+                }
+            }
+            // The byte after a word starts no other.
+            position = end + 1;
+        }
+        return true;
     }
 
     /** Returns the terms in text order, without using the cache. */
     static List<byte[]> listTerms(byte[] text, WordAnalyzer analyzer) {
         List<byte[]> terms = new ArrayList<>();
-        visitWords(text, (start, end) -> {
-            terms.addAll(analyzer.listTerms(text, start, end));
-            return true;
-        });
+        for (int position = findWordStart(text, 0); position < text.length; position = findWordStart(text, position)) {
+            int end = findWordEnd(text, position);
+            terms.addAll(analyzer.listTerms(text, findLeadingPoint(text, position), end));
+            position = end;
+        }
         return terms;
     }
 
@@ -57,50 +68,42 @@ final class TextAnalyzer {
         return remainder.size() == text.length ? text : remainder.toByteArray();
     }
 
-    static void visitWords(byte[] text, WordVisitor visitor) {
-        int position = 0;
-        while (position < text.length) {
-            int start = position++;
-            if (BYTE_CLASSES[text[start] & 0xFF] != WORD_PART) {
-                continue;
-            }
-            position = skipLowercaseLetters(text, position);
-            while (position < text.length && BYTE_CLASSES[text[position] & 0xFF] != SEPARATOR) {
-                position++;
-            }
-            int end = position;
-            while (BYTE_CLASSES[text[end - 1] & 0xFF] == CONNECTOR) {
-                end--;
-            }
-            if (hasLeadingPoint(text, start)) {
-                start--;
-            }
-            if (!visitor.visitWord(start, end)) {
-                return;
-            }
-        }
-    }
-
-    /** Returns true for the word of .NET, but not for the method of list().size. */
-    private static boolean hasLeadingPoint(byte[] text, int start) {
-        return start > 0
-                && text[start - 1] == '.'
-                && (start == 1 || text[start - 2] <= ' ' || "([/*\"'`".indexOf(text[start - 2]) >= 0);
-    }
-
-    /** Tests eight bytes at a time, because a loop over single bytes mispredicts the end of every word. */
-    private static int skipLowercaseLetters(byte[] text, int start) {
+    private static int findWordStart(byte[] text, int start) {
         int position = start;
-        for (; position + Long.BYTES <= text.length; position += Long.BYTES) {
-            long bytes = (long) BitUtil.VH_LE_LONG.get(text, position);
-            long lowBits = bytes & (0x7F * EACH_BYTE);
-            long letters = (lowBits + (0x80 - 'a') * EACH_BYTE) & ~(lowBits + (0x7F - 'z') * EACH_BYTE) & ~bytes;
-            long others = ~letters & (EACH_BYTE << 7);
-            if (others != 0) {
-                return position + Long.numberOfTrailingZeros(others) / Byte.SIZE;
-            }
+        while (position < text.length && BYTE_CLASSES[text[position] & 0xFF] != WORD_PART) {
+            position++;
         }
         return position;
+    }
+
+    private static int findWordEnd(byte[] text, int start) {
+        int end = start;
+        while (getByteClass(text, end) != SEPARATOR) {
+            end++;
+        }
+        while (getByteClass(text, end - 1) == CONNECTOR) {
+            end--;
+        }
+        return end;
+    }
+
+    /** Returns true only if {@link #findWordEnd} would return {@code end} for a word whose last byte is before that. */
+    private static boolean endsWord(byte[] text, int end) {
+        int byteClass = getByteClass(text, end);
+        return byteClass == SEPARATOR || (byteClass == CONNECTOR && getByteClass(text, end + 1) == SEPARATOR);
+    }
+
+    private static int getByteClass(byte[] text, int index) {
+        return index < text.length ? BYTE_CLASSES[text[index] & 0xFF] : SEPARATOR;
+    }
+
+    /** Returns the index of the point for the word of .NET, but {@code start} for the method of list().size, as for any other word. */
+    private static int findLeadingPoint(byte[] text, int start) {
+        return start > 0
+                        && text[start - 1] == '.'
+                        && (start == 1 || text[start - 2] <= ' ' || "([/*\"'`".indexOf(text[start - 2]) >= 0)
+                ? start - 1
+                : start;
     }
 
     private static byte[] classifyBytes() {

@@ -57,8 +57,6 @@ final class WordAnalyzer extends Analyzer {
     /** A longer term is replaced by its hash. */
     private static final int MAX_TERM_BYTES = 255;
 
-    private static final ThreadLocal<AsciiAnalyzer> ASCII_ANALYZERS = ThreadLocal.withInitial(AsciiAnalyzer::new);
-
     private final boolean emitsUnigrams;
     private final CharArraySet stopWords;
 
@@ -69,7 +67,7 @@ final class WordAnalyzer extends Analyzer {
 
     /** Returns the terms of the word from {@code start} to {@code end} of {@code text}. Both are in UTF-8. */
     List<byte[]> listTerms(byte[] text, int start, int end) {
-        List<byte[]> terms = ASCII_ANALYZERS.get().listTerms(text, start, end, emitsUnigrams, stopWords);
+        List<byte[]> terms = AsciiAnalyzer.getInstance().listTerms(text, start, end, emitsUnigrams, stopWords);
         return terms != null ? terms : runFilters(new String(text, start, end - start, StandardCharsets.UTF_8));
     }
 

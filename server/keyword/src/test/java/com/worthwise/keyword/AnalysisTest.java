@@ -291,7 +291,7 @@ class AnalysisTest {
                         .getBytes(UTF_8))
                 .toList();
         WordCache cache = new WordCache();
-        words.forEach(word -> cache.visitHashes(word, 0, word.length, (_, _, _, _) -> {}));
+        words.forEach(word -> cache.listHashes(word, 0, word.length));
         assertThat(cache.countObjectBytes()).isLessThanOrEqualTo(words.size() * (15 + 9L * Long.BYTES));
     }
 

@@ -88,8 +88,10 @@ class QueryTermsTest {
         IntStream.range(0, 8).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(seed);
             for (int round = 0; round < 100_000; round++) {
-                byte[] word = ("x00000000" + random.nextInt(300_000)).getBytes(StandardCharsets.UTF_8);
-                assertThat(listCachedHashes(word).equals(List.of(ChunkTerms.hashTerm(word))))
+                // The first form is a plain word, and the second is too long for one.
+                String term = "x" + "0".repeat(round % 2 == 0 ? 8 : 16) + random.nextInt(300_000);
+                assertThat(listCachedHashes((term + "s").getBytes(StandardCharsets.UTF_8))
+                                .equals(List.of(ChunkTerms.hashTerm(term.getBytes(StandardCharsets.UTF_8)))))
                         .isTrue();
             }
         });
@@ -116,12 +118,49 @@ class QueryTermsTest {
         }
     }
 
+    /** The prefixes give each ending a stem that is long enough for every rule, and complete the suffixes of over three letters. */
+    @Test
+    void plainWordsWithEveryEndingHaveTheTermsOfTheFilters() {
+        List<String> prefixes = List.of(
+                "",
+                "B",
+                "banan",
+                "Banana",
+                "banane",
+                "bananal",
+                "bananou",
+                "bananem",
+                "bananat",
+                "bananiz",
+                "bananiza",
+                "bananizat",
+                "banananab",
+                "banananic",
+                "bananatio",
+                "bananiv",
+                "bananbil",
+                "banananananan");
+        for (int code = 0; code < 26 * 26 * 26; code++) {
+            String ending =
+                    "" + (char) ('a' + code % 26) + (char) ('a' + code / 26 % 26) + (char) ('a' + code / 26 / 26);
+            byte[] text = prefixes.stream()
+                    .map(prefix -> prefix + ending)
+                    .collect(Collectors.joining(" "))
+                    .getBytes(StandardCharsets.UTF_8);
+            assertThat(listCachedHashes(text))
+                    .as(ending)
+                    .isEqualTo(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
+                            .map(ChunkTerms::hashTerm)
+                            .toList());
+        }
+    }
+
     @Test
     void termWithTheSameHashDoesNotMatch() {
-        assertThat(listCachedHashes("k503221".getBytes(StandardCharsets.UTF_8)))
-                .isEqualTo(listCachedHashes("k2406207".getBytes(StandardCharsets.UTF_8)));
-        assertThat(matchesText("k503221", "k2406207")).isFalse();
-        assertThat(matchesText("k503221", "k2406207 k503221")).isTrue();
+        assertThat(listCachedHashes("k44117".getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(listCachedHashes("k74281".getBytes(StandardCharsets.UTF_8)));
+        assertThat(matchesText("k44117", "k74281")).isFalse();
+        assertThat(matchesText("k44117", "k74281 k44117")).isTrue();
     }
 
     private static List<Long> listCachedHashes(byte[] text) {

@@ -231,9 +231,9 @@ class KeywordSearchApiTest {
     /** The two words have the same hash. */
     @Test
     void hashCollisionGivesNoHit() {
-        workspace.putText("page", "k503221");
-        assertThat(findDocuments("'query': 'k2406207'")).isEmpty();
-        assertThat(findDocuments("'query': 'k503221'")).containsExactly("page");
+        workspace.putText("page", "k44117");
+        assertThat(findDocuments("'query': 'k74281'")).isEmpty();
+        assertThat(findDocuments("'query': 'k44117'")).containsExactly("page");
     }
 
     @Test
