@@ -182,6 +182,16 @@ public final class EntryBuffer {
                 || deletesWorkspace(Arrays.copyOf(documentKey, getWorkspaceKeyBytes(documentKey)));
     }
 
+    int countItems(byte[] workspaceKey) {
+        int[] count = {0};
+        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
+            for (int node = slots.getInt(slot + FIRST_NODE); node != NONE; node = nodes.getInt(node + NEXT_NODE)) {
+                count[0]++;
+            }
+        });
+        return count[0];
+    }
+
     /** Selects all documents, and the deletions of workspaces. */
     Selection selectAllSlots() {
         Selection selection = createSelection();

@@ -6,6 +6,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,6 +140,33 @@ public final class LayerSet {
             }
         }
         return null;
+    }
+
+    /** The extents of one workspace, and the number of its buffered entries with one document hash. */
+    public record WorkspaceSize(int entryCount, List<Segment.ExtentRange> ranges) {}
+
+    /** Returns null if the workspace has more than {@code maxItemCount} items, ended ones included. */
+    public synchronized @Nullable WorkspaceSize measureWorkspace(
+            byte[] workspaceKey, long documentHash, int maxItemCount) {
+        List<Segment.ExtentRange> ranges = new ArrayList<>();
+        long itemCount = 0;
+        for (Segment segment : segments) {
+            Segment.ExtentRange range = segment.findWorkspace(workspaceKey);
+            for (int index = range.startIndex(); index < range.endIndex() && itemCount <= maxItemCount; index++) {
+                itemCount += segment.getExtent(index).itemCount();
+            }
+            if (!range.isEmpty()) {
+                ranges.add(range);
+            }
+        }
+        int entryCount = 0;
+        for (int index = 0; index < buffers.size() && itemCount <= maxItemCount; index++) {
+            itemCount += buffers.get(index).countItems(workspaceKey);
+            entryCount += buffers.get(index)
+                    .selectDocuments(workspaceKey, new long[] {documentHash})
+                    .getSlotCount();
+        }
+        return itemCount <= maxItemCount ? new WorkspaceSize(entryCount, ranges) : null;
     }
 
     /** Releases the files, and returns the heap bytes of the buffers. */

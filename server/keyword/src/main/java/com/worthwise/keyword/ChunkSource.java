@@ -12,8 +12,14 @@ public sealed interface ChunkSource {
     /**
      * @param deadChunks chunks that are never returned. They do not count for the statistics either, unless the run has more than
      *     {@link TermRun#MAX_COMPACT_CHUNK_COUNT} chunks. If it is null, {@link SearchStorage} must reject the dead chunks.
+     * @param retitledChunks the changes that the postings of a compact run lack
      */
-    record Run(TermRun run, @Nullable BitSet deadChunks) implements ChunkSource {
+    record Run(TermRun run, @Nullable BitSet deadChunks, List<TitleChange.Range> retitledChunks)
+            implements ChunkSource {
+        public Run(TermRun run, @Nullable BitSet deadChunks) {
+            this(run, deadChunks, List.of());
+        }
+
         @Override
         public int getChunkCount() {
             return run.getChunkCount();

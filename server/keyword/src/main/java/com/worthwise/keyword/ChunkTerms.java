@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * The forward format: the terms of one chunk and its title, in no particular order.
  *
  * <pre>
- * chunk terms = length in terms (2 bytes) | term...
+ * chunk terms = length of the text in terms (2 bytes) | term...
  * term        = frequency (1 byte) | term hash (4 bytes)
  * </pre>
  *
@@ -18,6 +18,10 @@ import java.nio.ByteBuffer;
 public final class ChunkTerms {
     static final int HASH_BITS = 32;
     static final int MAX_FREQUENCY = 255;
+    /** The frequency of a term is the sum of that in the text and that in the title. Each has a limit, so the sum is never cut off. */
+    static final int MAX_TITLE_FREQUENCY = 32;
+
+    static final int MAX_TEXT_FREQUENCY = MAX_FREQUENCY - MAX_TITLE_FREQUENCY;
     static final int MAX_LENGTH = Character.MAX_VALUE;
     static final int HEADER_BYTES = Character.BYTES;
     static final int TERM_BYTES = 5;
@@ -37,7 +41,7 @@ public final class ChunkTerms {
     }
 
     static long digestTerm(long hash, int frequency) {
-        return HashCommon.murmurHash3(hash << Byte.SIZE | frequency);
+        return (HashCommon.murmurHash3(hash) | 1) * frequency;
     }
 
     static long hashTerm(byte[] term) {

@@ -63,10 +63,13 @@ final class RunEncoder {
                 writePendingTerm();
             }
         }
-        for (int end;
-                (end = findTermEnd(postings, start, count, postings[Math.min(start, count - 1)])) < count;
-                start = end) {
+        while (start < count) {
+            int end = findTermEnd(postings, start, count, postings[start]);
+            if (end == count) {
+                break;
+            }
             writeTerm(postings, start, end);
+            start = end;
         }
         pending.addPostings(postings, start, count);
         int writtenCount = listPages == null ? 0 : writeFullListPages(listPages, pending.elements, 0, pending.count);

@@ -54,6 +54,17 @@ final class SourcePostings {
         return list == null ? 0 : list.getPostingCount();
     }
 
+    /** Returns the term's frequency in each chunk. Only for a source without {@link ListPage}s. */
+    int[] listFrequencies(int termIndex) {
+        int[] frequencies = new int[chunkCount];
+        if (lists[termIndex] instanceof TermList.Decoded list) {
+            for (int index = 0; index < list.postings.count; index++) {
+                frequencies[list.postings.ordinals[index]] = Postings.getFrequency(list.postings.impacts[index]);
+            }
+        }
+        return frequencies;
+    }
+
     int countAllowedChunks() {
         return allowedChunks == null ? chunkCount : allowedChunks.cardinality();
     }

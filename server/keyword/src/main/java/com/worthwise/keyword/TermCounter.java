@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 
@@ -17,16 +19,38 @@ final class TermCounter {
     private int termCount;
     private int length;
 
-    /** Counts each occurrence of a term in {@code text} as {@code weight} occurrences. */
-    void addText(byte[] text, int weight) {
+    /** Counts the terms of a chunk's {@code text}. It must precede {@link #addTerms}. */
+    void addText(byte[] text) {
         TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
-            addTerm(hash, weight);
+            length++;
+            int index = findOrAddTerm(hash);
+            terms[index] += ChunkTerms.getFrequency(terms[index]) < ChunkTerms.MAX_TEXT_FREQUENCY ? 1 : 0;
             return true;
         });
     }
 
-    private void addTerm(long hash, int frequency) {
-        length += frequency;
+    /** Counts each occurrence of a term in {@code title} as {@code weight} occurrences, which do not add to the length. */
+    void addTitle(byte[] title, int weight) {
+        LongArrayList hashes = new LongArrayList();
+        DocumentTerms.visitHashes(title, hashes::add);
+        for (int position = 0; position < hashes.size(); position++) {
+            int index = findOrAddTerm(hashes.getLong(position));
+            terms[index] += Math.min(weight, ChunkTerms.MAX_TITLE_FREQUENCY - ChunkTerms.getFrequency(terms[index]));
+        }
+    }
+
+    /** Adds {@link ChunkTerms}, or subtracts them if {@code sign} is -1. Frequencies wrap around, so they can be signed. */
+    void addTerms(ByteBuffer addedTerms, int sign) {
+        length += sign * ChunkTerms.getLength(addedTerms);
+        for (int position = 0, count = ChunkTerms.getTermCount(addedTerms); position < count; position++) {
+            long term = ChunkTerms.getTerm(addedTerms, position);
+            int index = findOrAddTerm(ChunkTerms.getHash(term));
+            terms[index] = (term & ~0xFF) | ((terms[index] + sign * term) & 0xFF);
+        }
+    }
+
+    /** Returns the index of the term in {@link #terms}. */
+    private int findOrAddTerm(long hash) {
         int slot = findSlot(hash);
         // Half of the terms of a text are new, so a branch on that would often be mispredicted.
         int index = slots[slot];
@@ -35,21 +59,24 @@ final class TermCounter {
         termCount += newFlag;
         index |= termCount & -newFlag;
         slots[slot] = (char) index;
-        terms[index] = term + Math.min(frequency, ChunkTerms.MAX_FREQUENCY - ChunkTerms.getFrequency(term));
+        terms[index] = term;
         if (termCount + 1 == terms.length) {
             growTables();
         }
+        return index;
     }
 
+    /** Omits the terms whose frequency is 0. */
     byte[] encodeTerms() {
         byte[] bytes = new byte[ChunkTerms.HEADER_BYTES + termCount * ChunkTerms.TERM_BYTES];
-        for (int index = 0; index < termCount; index++) {
-            int offset = ChunkTerms.HEADER_BYTES + index * ChunkTerms.TERM_BYTES;
-            bytes[offset] = (byte) ChunkTerms.getFrequency(terms[index + 1]);
-            BitUtil.VH_LE_INT.set(bytes, offset + 1, (int) ChunkTerms.getHash(terms[index + 1]));
+        int offset = ChunkTerms.HEADER_BYTES;
+        for (int index = 1; index <= termCount; index++) {
+            bytes[offset] = (byte) ChunkTerms.getFrequency(terms[index]);
+            BitUtil.VH_LE_INT.set(bytes, offset + 1, (int) ChunkTerms.getHash(terms[index]));
+            offset += bytes[offset] == 0 ? 0 : ChunkTerms.TERM_BYTES;
         }
         BitUtil.VH_LE_SHORT.set(bytes, 0, (short) Math.min(length, ChunkTerms.MAX_LENGTH));
-        return bytes;
+        return offset == bytes.length ? bytes : Arrays.copyOf(bytes, offset);
     }
 
     private int findSlot(long hash) {

@@ -23,7 +23,7 @@ sealed interface TermList {
 
     /** Postings of a {@link TermPage} or a buffer, which need no further page. */
     final class Decoded implements TermList {
-        private final Postings postings;
+        final Postings postings;
         private int[] scores = {};
         private int nextIndex;
 

@@ -80,7 +80,7 @@ public final class TermRun {
         }
         RunCursor cursor = new RunCursor(
                 new MergeInput(this, IntStream.range(0, chunkCount).toArray(), input));
-        for (PackedPostings batch; (batch = cursor.readBatch()).count > 0; ) {
+        for (PackedPostings batch = cursor.readBatch(); batch.count > 0; batch = cursor.readBatch()) {
             for (int index = 0; index < batch.count; index++) {
                 long posting = batch.elements[index];
                 digests[PackedPostings.getOrdinal(posting)] +=

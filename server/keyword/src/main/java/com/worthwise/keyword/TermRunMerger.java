@@ -13,6 +13,11 @@ public final class TermRunMerger {
 
     /** The new ordinals of all {@code inputs} together must be those from 0 to their count, each once. */
     public static RunSize mergeRuns(List<MergeInput> inputs, RunOutput output) {
+        return mergeRuns(inputs, List.of(), output);
+    }
+
+    /** Also applies {@code retitledChunks}, which have new ordinals and do not overlap. */
+    public static RunSize mergeRuns(List<MergeInput> inputs, List<TitleChange.Range> retitledChunks, RunOutput output) {
         RunEncoder encoder = new RunEncoder(mergeLengths(inputs), output);
         // The smallest inputs are merged first, so the postings of the largest are copied only once.
         PriorityQueue<SizedStream> streams = new PriorityQueue<>(Comparator.comparingInt(SizedStream::chunkCount));
@@ -25,7 +30,8 @@ public final class TermRunMerger {
                     new SizedStream(new MergedStream(left.stream, right.stream), left.chunkCount + right.chunkCount));
         }
         for (SizedStream merged : streams) {
-            for (PackedPostings batch; (batch = merged.stream.readBatch()).count > 0; ) {
+            PostingStream stream = new RetitledStream(merged.stream, retitledChunks);
+            for (PackedPostings batch = stream.readBatch(); batch.count > 0; batch = stream.readBatch()) {
                 encoder.addPostings(batch.elements, batch.count);
             }
         }

@@ -47,6 +47,14 @@ public final class TermSearch {
             }
         }
         batch.readPages();
+        for (SourcePostings postings : postingsBySource) {
+            if (sources.get(postings.sourceIndex) instanceof ChunkSource.Run run
+                    && !run.retitledChunks().isEmpty()) {
+                for (int termIndex = 0; termIndex < hashes.length; termIndex++) {
+                    applyTitleChanges(run, termIndex, postings);
+                }
+            }
+        }
     }
 
     /** Returns those of the sources, whatever the filter. */
@@ -122,6 +130,30 @@ public final class TermSearch {
                 target.setList(index, new TermList.Paged(run, pageIndex));
             }
         }
+    }
+
+    private void applyTitleChanges(ChunkSource.Run source, int termIndex, SourcePostings target) {
+        int[] frequencies = null;
+        for (TitleChange.Range range : source.retitledChunks()) {
+            int difference = range.change().findDifference(hashes[termIndex]);
+            for (int ordinal = range.startOrdinal(); difference != 0 && ordinal < range.endOrdinal(); ordinal++) {
+                frequencies = frequencies == null ? target.listFrequencies(termIndex) : frequencies;
+                frequencies[ordinal] += difference;
+            }
+        }
+        if (frequencies == null) {
+            return;
+        }
+        Postings postings = new Postings(0);
+        for (int ordinal = 0; ordinal < frequencies.length; ordinal++) {
+            // An ended chunk can have missed a change, which puts its frequency out of range.
+            if (frequencies[ordinal] > 0) {
+                postings.addPosting(
+                        ordinal, Postings.createImpact(Math.min(frequencies[ordinal], ChunkTerms.MAX_FREQUENCY), 0));
+            }
+        }
+        addNormsAndDropDeadChunks(postings, source.run(), source.deadChunks());
+        target.setList(termIndex, new TermList.Decoded(postings));
     }
 
     private static void addNormsAndDropDeadChunks(Postings postings, TermRun run, @Nullable BitSet deadChunks) {

@@ -52,7 +52,8 @@ class TermRunTest {
                     .collect(Collectors.joining(" "))
                     .getBytes(UTF_8);
             terms = ByteBuffer.wrap(
-                    new KeywordDocument.Chunk(ByteString.EMPTY, new byte[0], () -> text).analyzeTerms());
+                    new KeywordDocument.Chunk(ByteString.EMPTY, KeywordDocument.analyzeTitle(new byte[0]), () -> text)
+                            .analyzeTerms());
         }
 
         int countWord(int word) {
@@ -268,7 +269,7 @@ class TermRunTest {
         return chunk -> {
             double score = 0;
             for (int index = 0; index < words.length; index++) {
-                int frequency = Math.min(chunk.countWord(words[index]), ChunkTerms.MAX_FREQUENCY);
+                int frequency = Math.min(chunk.countWord(words[index]), ChunkTerms.MAX_TEXT_FREQUENCY);
                 if (frequency > 0) {
                     score += scorers[index].score(frequency, SmallFloat.intToByte4(chunk.words.length)) / maxScore;
                 }

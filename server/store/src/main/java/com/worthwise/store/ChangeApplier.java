@@ -53,9 +53,14 @@ final class ChangeApplier {
 
         /** Describes the document that the whole span replaces. */
         PreviousDocument getPrevious() {
-            return first.getHeader().getTitle().equals(last.getHeader().getTitle())
+            String firstTitle = first.getHeader().getTitle();
+            return !first.getPrevious().getKeepsTitle()
+                            || firstTitle.equals(last.getHeader().getTitle())
                     ? first.getPrevious()
-                    : first.getPrevious().toBuilder().clearKeepsTitle().build();
+                    : first.getPrevious().toBuilder()
+                            .clearKeepsTitle()
+                            .setReplacedTitle(firstTitle)
+                            .build();
         }
     }
 

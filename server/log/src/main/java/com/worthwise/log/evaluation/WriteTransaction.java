@@ -198,6 +198,9 @@ public final class WriteTransaction {
                         .getHeader()
                         .getTitle()
                         .equals(row.getHeader().getTitle()));
+        if (!previous.getKeepsTitle() && change.previous().hasHeader() && row.hasHeader()) {
+            previous.setReplacedTitle(change.previous().getHeader().getTitle());
+        }
         RowChange.Builder encoded = RowChange.newBuilder()
                 .setKey(change.key())
                 .setVersion(row.getVersion())

@@ -2,6 +2,7 @@ package com.worthwise.store.postings;
 
 import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.keyword.ChunkSource;
+import com.worthwise.keyword.TitleChange;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -58,12 +59,17 @@ final class BufferSource implements PostingsSource {
     }
 
     @Override
+    public boolean mayHaveTitleChanges() {
+        return documents.getDocumentCount() > 0 && documents.getDocumentHash(0) == TitleChanges.DOCUMENT_HASH;
+    }
+
+    @Override
     public DocumentPage getPage(int pageIndex) {
         return page;
     }
 
     @Override
-    public ChunkSource openPostings(@Nullable BitSet endedChunks) {
+    public ChunkSource openPostings(@Nullable BitSet endedChunks, List<TitleChange.Range> retitledChunks) {
         MemorySegment summary = documents.getSummary();
         if (summary != null) {
             return new ChunkSource.Run(PostingsFormat.openSummary(summary), endedChunks);

@@ -172,7 +172,9 @@ final class ChunkSelector {
         DocumentList documents = page.documents;
         Long2ObjectMap<Boolean> matchesByAccessId = new Long2ObjectOpenHashMap<>(4);
         for (int index = 0; index < documents.getDocumentCount(); index++) {
-            if (!filter.matchesDocumentHash(documents.getDocumentHash(index))) {
+            // The access of an entry without items can be one of the TitleChanges.
+            if (documents.getFirstItemIndex(index) == documents.getFirstItemIndex(index + 1)
+                    || !filter.matchesDocumentHash(documents.getDocumentHash(index))) {
                 continue;
             }
             int documentIndex = index;

@@ -27,6 +27,13 @@ record PageExtent(ExtentEntry entry) implements BlockLayout {
     /** A run up to this size is one block with its checksum. */
     static final int RUN_PIECE_BYTES = 256 << 10;
 
+    /** The variant of the layout of a page that starts with {@link TitleChanges}. */
+    static final int TITLE_CHANGES_VARIANT = 1;
+
+    boolean hasTitleChanges() {
+        return entry.layout().variant() == TITLE_CHANGES_VARIANT;
+    }
+
     int getFirstOrdinal() {
         return entry.layout().sizes()[0];
     }

@@ -36,7 +36,7 @@ abstract class PageReader implements ExtentFormat.ItemReader {
     }
 
     @Override
-    public final List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
+    public List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
         PageExtent current = Objects.requireNonNull(page);
         ByteBuffer loadedHashes = hashes == null ? loadPage(current, blocks) : hashes;
         int endIndex = documents.getFirstItemIndex(documentIndex + 1);
@@ -44,7 +44,8 @@ abstract class PageReader implements ExtentFormat.ItemReader {
         for (int index = documents.getFirstItemIndex(documentIndex); index < endIndex; index++) {
             items.add(PostingsItems.createStoredItem(
                     PageExtent.getHash(documents, loadedHashes, 0, index),
-                    getPayload(current.getFirstOrdinal() + index)));
+                    getPayload(current.getFirstOrdinal() + index),
+                    documents.getVersion(documentIndex)));
         }
         return items;
     }

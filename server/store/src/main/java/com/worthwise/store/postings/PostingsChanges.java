@@ -7,18 +7,24 @@ import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.EntryBuffer;
 import com.worthwise.extent.Segment;
 import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Adds changes of the postings to a write batch of a {@link PostingsDatabase}, and routes them to its buffer. */
 public final class PostingsChanges implements BatchRouter {
     // No database has these tables.
     private static final Table HEADERS = new Table("postings_headers", Table.Layout.QUEUE);
     private static final Table ITEMS = new Table("postings_items", Table.Layout.QUEUE);
+
+    /** {@code bufferedItems} returns what {@link com.worthwise.extent.LayerSet#findBufferedItem} does for a chunk of the document. */
+    record Retitling(TitleChange change, Function<ChunkHash, byte @Nullable []> bufferedItems) {}
 
     PostingsChanges() {}
 
@@ -33,24 +39,45 @@ public final class PostingsChanges implements BatchRouter {
             List<KeywordDocument.Chunk> chunks,
             Predicate<KeywordDocument.Chunk> isIndexed,
             int endedChunkCount) {
+        return putDocument(batch, document, chunks, isIndexed, endedChunkCount, null);
+    }
+
+    /** With {@code retitling}, the indexed chunks have the previous title. Buffered ones are replaced, and the others get one of the {@link TitleChanges}. */
+    static int putDocument(
+            WriteBatch batch,
+            KeywordDocument document,
+            List<KeywordDocument.Chunk> chunks,
+            Predicate<KeywordDocument.Chunk> isIndexed,
+            int endedChunkCount,
+            @Nullable Retitling retitling) {
+        int analyzedCount = 0;
         byte[] key = document.key().toByteArray();
         List<ChunkHash> inheritedHashes = new ArrayList<>(chunks.size());
         List<byte[]> items = new ArrayList<>();
         for (KeywordDocument.Chunk chunk : chunks) {
             ChunkHash hash = PostingsItems.toItemHash(chunk.hash());
-            if (isIndexed.test(chunk)) {
-                inheritedHashes.add(hash);
-            } else {
+            boolean indexed = isIndexed.test(chunk);
+            byte[] item = indexed && retitling != null ? retitling.bufferedItems.apply(hash) : null;
+            if (!indexed) {
                 items.add(PostingsItems.createBufferedItem(hash, chunk.analyzeTerms()));
+                analyzedCount++;
+            } else if (retitling != null && item != null && item.length > 0) {
+                items.add(PostingsItems.createBufferedItem(
+                        hash, retitling.change.applyToTerms(PostingsItems.getTerms(item))));
+            } else {
+                inheritedHashes.add(hash);
             }
+        }
+        if (retitling != null && !inheritedHashes.isEmpty()) {
+            putHeader(batch, TitleChanges.createEntry(document.key(), document.version(), retitling.change), 0);
         }
         // The header comes first and lists no new chunk, so it ends an earlier item with that hash and another title.
         putHeader(
                 batch,
                 DocumentEntry.createHeader(key, document.version(), encodeAccess(document), inheritedHashes),
-                endedChunkCount);
+                endedChunkCount + items.size() - analyzedCount);
         items.forEach(item -> batch.put(ITEMS, key, item));
-        return items.size();
+        return analyzedCount;
     }
 
     public static void deleteDocument(WriteBatch batch, byte[] documentKey, int chunkCount) {

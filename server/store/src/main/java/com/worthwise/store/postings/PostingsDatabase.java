@@ -1,9 +1,13 @@
 package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.LayerSet;
 import com.worthwise.extent.LayeredDatabase;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
+import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.TermRun;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
 import com.worthwise.runtime.disk.Database;
@@ -13,6 +17,7 @@ import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +36,10 @@ public final class PostingsDatabase extends LayeredDatabase {
 
     /** Holds the Lucene index of an earlier release. */
     private static final String OBSOLETE_DIRECTORY = "/keyword";
+
+    // The limits of the pending title changes of one workspace, in its segments and in the buffers.
+    private static final int MAX_TITLE_CHANGE_BYTES = 128 << 10;
+    private static final int MAX_BUFFERED_TITLE_CHANGE_COUNT = 128;
 
     private final PostingsContext context;
     private final String path;
@@ -106,6 +115,46 @@ public final class PostingsDatabase extends LayeredDatabase {
                 PostingsSearch search = new PostingsSearch(context, workspace, logRate, request, deadline)) {
             return search.runSearch(startPutCount);
         }
+    }
+
+    /**
+     * Returns how many further {@link TitleChanges} the next batch may have for a workspace. A search reads all pending ones, so their number is
+     * limited. A large workspace gets none, so the chunks that a change applies to are never in a large run: every merge that adds later
+     * chunks to their run also applies the change.
+     */
+    public int countAllowedTitleChanges(ByteString workspaceKey) {
+        LayerSet.WorkspaceSize size = layers.measureWorkspace(
+                workspaceKey.toByteArray(), TitleChanges.DOCUMENT_HASH, TermRun.MAX_COMPACT_CHUNK_COUNT);
+        if (size == null) {
+            return 0;
+        }
+        long sizeBytes = 0;
+        for (Segment.ExtentRange range : size.ranges()) {
+            PageExtent firstPage = new PageExtent(range.segment().getExtent(range.startIndex()));
+            sizeBytes += firstPage.hasTitleChanges() ? firstPage.entry().documentBytes() : 0;
+        }
+        return sizeBytes > MAX_TITLE_CHANGE_BYTES ? 0 : MAX_BUFFERED_TITLE_CHANGE_COUNT - size.entryCount();
+    }
+
+    /**
+     * Adds the postings of a new version of a document to {@code batch}, like {@link PostingsChanges#putDocument}. The chunks that {@code isIndexed} accepts
+     * have the title that {@code change} replaces, and {@link #countAllowedTitleChanges} must allow the change.
+     */
+    public int putRetitledDocument(
+            WriteBatch batch,
+            KeywordDocument document,
+            List<KeywordDocument.Chunk> chunks,
+            Predicate<KeywordDocument.Chunk> isIndexed,
+            int endedChunkCount,
+            TitleChange change) {
+        byte[] key = document.key().toByteArray();
+        return PostingsChanges.putDocument(
+                batch,
+                document,
+                chunks,
+                isIndexed,
+                endedChunkCount,
+                new PostingsChanges.Retitling(change, hash -> layers.findBufferedItem(key, hash)));
     }
 
     /** Returns the number of document pages, of up to 256 chunks, that the workspace has in segments. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.extent.BlockWindow;
 import com.worthwise.extent.Checksums;
 import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.ExtentEntry;
 import com.worthwise.extent.ExtentFormat;
 import com.worthwise.extent.Segment;
@@ -12,13 +13,18 @@ import com.worthwise.keyword.RunOutput;
 import com.worthwise.keyword.RunSize;
 import com.worthwise.keyword.TermRunMerger;
 import com.worthwise.keyword.TermRunWriter;
+import com.worthwise.keyword.TitleChange;
+import com.worthwise.protocol.Keys;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Writes {@link PageExtent}s. It inverts buffered items into a term run, and merges the runs that stored items come from. */
@@ -33,12 +39,16 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
     private final int maxRunChunkCount;
     private final List<InputReader> readers = new ArrayList<>();
     private final Int2ObjectMap<Input> inputsById = new Int2ObjectOpenHashMap<>();
+    /** Those of all inputs. A cursor passes them before the documents of their workspace. */
+    private final TitleChanges titleChanges = new TitleChanges();
+
     private int lastInputId;
     private long preloadedBytes;
 
     // The run that is being collected.
     private final List<ByteBuffer> bufferedTerms = new ArrayList<>();
     private final List<Input> usedInputs = new ArrayList<>();
+    private final List<TitleChange.Range> retitledChunks = new ArrayList<>();
     private int chunkCount;
     private int pageCount;
 
@@ -87,6 +97,17 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         }
 
         @Override
+        public List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
+            if (TitleChanges.isChange(documents, documentIndex)) {
+                titleChanges.addChange(
+                        Keys.getWorkspaceKey(ByteString.copyFrom(documents.copyKey(documentIndex))),
+                        new TitleChanges.Pending(
+                                documents.getVersion(documentIndex), documents.getAccess(documentIndex)));
+            }
+            return super.readItems(documents, documentIndex, blocks);
+        }
+
+        @Override
         long getPayload(int ordinal) {
             return (long) Objects.requireNonNull(input).id << Integer.SIZE | ordinal;
         }
@@ -113,12 +134,15 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
     public ExtentEntry.Layout writeItems(
             ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, ExtentFormat.BlockSink sink) {
         int firstOrdinal = chunkCount;
+        int variant = 0;
         int itemCount = 0;
         for (DocumentEntry entry : entries) {
             itemCount += entry.items.size();
         }
         ByteBuffer hashes = ByteBuffer.allocate(itemCount * PageExtent.HASH_SUFFIX_BYTES + Checksums.BYTES);
         for (DocumentEntry entry : entries) {
+            variant |= TitleChanges.isChange(entry.key) ? PageExtent.TITLE_CHANGES_VARIANT : 0;
+            addRetitledChunks(entry);
             for (byte[] item : entry.items) {
                 hashes.put(item, Integer.BYTES, PageExtent.HASH_SUFFIX_BYTES);
                 addItem(item);
@@ -129,11 +153,31 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         }
         int pageIndex = pageCount++;
         if (!endsWorkspace && chunkCount < maxRunChunkCount) {
-            return new ExtentEntry.Layout(0, firstOrdinal, pageIndex);
+            return new ExtentEntry.Layout(variant, firstOrdinal, pageIndex);
         }
         RunSize size = chunkCount == 0 ? new RunSize(0, 0) : writeRun(sink);
         startNextRun();
-        return new ExtentEntry.Layout(0, firstOrdinal, pageIndex, Math.toIntExact(size.sizeBytes()), size.rootBytes());
+        return new ExtentEntry.Layout(
+                variant, firstOrdinal, pageIndex, Math.toIntExact(size.sizeBytes()), size.rootBytes());
+    }
+
+    /** It precedes {@link #addItem} for the items of {@code entry}. */
+    private void addRetitledChunks(DocumentEntry entry) {
+        ByteString key = entry.getKey();
+        if (!titleChanges.hasDocument(key)) {
+            return;
+        }
+        // The items of one input have one version.
+        Map<Long, Optional<TitleChange>> changesByVersion = new HashMap<>();
+        for (int index = 0; index < entry.items.size(); index++) {
+            int ordinal = chunkCount + index;
+            changesByVersion
+                    .computeIfAbsent(
+                            PostingsItems.getVersion(entry.items.get(index)),
+                            version -> Optional.ofNullable(titleChanges.findChange(key, version)))
+                    .ifPresent(change -> retitledChunks.add(new TitleChange.Range(change, ordinal, ordinal + 1)));
+        }
+        titleChanges.removeChangesThrough(key);
     }
 
     private void addItem(byte[] item) {
@@ -165,13 +209,16 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         for (Input input : usedInputs) {
             SequentialRun run = input.openRun();
             ByteBuffer bytes = run.wholeBytes();
-            if (bytes != null && usedInputs.size() == 1 && input.newOrdinals.length == chunkCount) {
+            if (bytes != null
+                    && usedInputs.size() == 1
+                    && input.newOrdinals.length == chunkCount
+                    && retitledChunks.isEmpty()) {
                 output.appendBytes(bytes.array(), bytes.arrayOffset(), bytes.limit());
                 return new RunSize(bytes.limit(), input.location.lastPage.getRootBytes());
             }
             inputs.add(new MergeInput(run.run(), input.newOrdinals, run.input()));
         }
-        return TermRunMerger.mergeRuns(inputs, output);
+        return TermRunMerger.mergeRuns(inputs, retitledChunks, output);
     }
 
     /** The cursor is one entry ahead of this encoder, so the current input of each reader is still needed. */
@@ -186,6 +233,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         }
         bufferedTerms.clear();
         usedInputs.clear();
+        retitledChunks.clear();
         chunkCount = 0;
         pageCount = 0;
     }

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * buffered item = chunk hash (16 bytes) | 0 | ChunkTerms
- * stored item   = chunk hash (16 bytes) | 1 | what its PageReader says about the chunk (8 bytes)
+ * stored item   = chunk hash (16 bytes) | 1 | what its PageReader says about the chunk (8 bytes) | version of its entry (8 bytes)
  * </pre>
  */
 final class PostingsItems {
@@ -33,8 +33,15 @@ final class PostingsItems {
         return allocateItem(hash, 0, terms.length).put(terms).array();
     }
 
-    static byte[] createStoredItem(ChunkHash hash, long payload) {
-        return allocateItem(hash, 1, Long.BYTES).putLong(payload).array();
+    static byte[] createStoredItem(ChunkHash hash, long payload, long version) {
+        return allocateItem(hash, 1, 2 * Long.BYTES)
+                .putLong(payload)
+                .putLong(version)
+                .array();
+    }
+
+    static long getVersion(byte[] storedItem) {
+        return ByteBuffer.wrap(storedItem).getLong(PAYLOAD_OFFSET + Long.BYTES);
     }
 
     static boolean isStored(byte[] item) {

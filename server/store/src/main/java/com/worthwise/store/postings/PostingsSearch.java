@@ -6,6 +6,7 @@ import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.ScoredChunk;
 import com.worthwise.keyword.SearchStorage;
 import com.worthwise.keyword.TermSearch;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One keyword search of one workspace. It provides a {@link TermSearch} with pages and selected chunks. */
@@ -60,12 +62,16 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     SearchKeywordsResponse.Builder runSearch(long startPutCount) {
         postings.readSections();
         List<BitSet> endedChunks = postings.findEndedChunks(startPutCount);
+        Map<PostingsSource, List<TitleChange.Range>> retitledChunks =
+                new RetitledChunkFinder(context, postings, pageLogRate).findRanges(request);
         List<ChunkSource> chunkSources = new ArrayList<>();
         for (int index = 0; index < postings.sources.size(); index++) {
             PostingsSource source = postings.sources.get(index);
             if (source.getChunkCount() > 0) {
                 sources.add(source);
-                chunkSources.add(source.openPostings(endedChunks == null ? null : endedChunks.get(index)));
+                chunkSources.add(source.openPostings(
+                        endedChunks == null ? null : endedChunks.get(index),
+                        retitledChunks.getOrDefault(source, List.of())));
                 searchedChunkCounts.add(chunkSources.getLast().getChunkCount());
             }
         }

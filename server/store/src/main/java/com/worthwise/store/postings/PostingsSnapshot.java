@@ -1,11 +1,14 @@
 package com.worthwise.store.postings;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.LayerSet;
 import com.worthwise.extent.MergingCursor;
 import com.worthwise.keyword.ChunkTerms;
 import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import java.nio.ByteBuffer;
@@ -21,6 +24,8 @@ public final class PostingsSnapshot implements Database.Snapshot {
     private final LayerSet.View layers;
     private final PostingsCoverage coverage;
     private @Nullable MergingCursor entries;
+    private ByteString changedWorkspaceKey = ByteString.EMPTY;
+    private TitleChanges workspaceTitleChanges = new TitleChanges();
     private boolean closed;
 
     PostingsSnapshot(Database.Snapshot rows, LayerSet.View layers, PostingsCoverage coverage) {
@@ -52,18 +57,45 @@ public final class PostingsSnapshot implements Database.Snapshot {
             return expectedDigests.isEmpty();
         }
         DocumentEntry entry = entries.takeEntry();
-        Map<ChunkHash, Long> digests = new HashMap<>();
-        for (byte[] item : entry.items) {
-            digests.put(
-                    DocumentEntry.getItemHash(item),
-                    PostingsItems.isStored(item)
-                            ? PostingsItems.getPayload(item)
-                            : ChunkTerms.computeDigest(PostingsItems.getTerms(item)));
-        }
-        return digests.equals(expectedDigests)
+        // Reading the title changes leaves the position of the cursor, which is costly in a large workspace.
+        return (listDigests(entry, new TitleChanges()).equals(expectedDigests)
+                        || listDigests(entry, readTitleChanges(entries, Keys.getWorkspaceKey(document.key())))
+                                .equals(expectedDigests))
                 && entry.inheritedHashes.isEmpty()
                 && entry.version == document.version()
                 && entry.access.equals(PostingsChanges.encodeAccess(document));
+    }
+
+    private static Map<ChunkHash, Long> listDigests(DocumentEntry entry, TitleChanges titleChanges) {
+        Map<ChunkHash, Long> digests = new HashMap<>();
+        for (byte[] item : entry.items) {
+            boolean stored = PostingsItems.isStored(item);
+            long digest =
+                    stored ? PostingsItems.getPayload(item) : ChunkTerms.computeDigest(PostingsItems.getTerms(item));
+            TitleChange change =
+                    stored ? titleChanges.findChange(entry.getKey(), PostingsItems.getVersion(item)) : null;
+            digests.put(DocumentEntry.getItemHash(item), change == null ? digest : change.applyToDigest(digest));
+        }
+        return digests;
+    }
+
+    private TitleChanges readTitleChanges(MergingCursor cursor, ByteString workspaceKey) {
+        if (!workspaceKey.equals(changedWorkspaceKey)) {
+            changedWorkspaceKey = workspaceKey;
+            workspaceTitleChanges = new TitleChanges();
+            ByteString prefix = workspaceKey.concat(ByteString.copyFrom(new byte[Long.BYTES]));
+            cursor.seek(prefix.toByteArray());
+            for (byte[] key = cursor.getKey();
+                    key != null && ByteString.copyFrom(key).startsWith(prefix);
+                    key = cursor.getKey()) {
+                DocumentEntry entry = cursor.takeEntry();
+                if (TitleChanges.isChange(key)) {
+                    workspaceTitleChanges.addChange(
+                            workspaceKey, new TitleChanges.Pending(entry.version, entry.access));
+                }
+            }
+        }
+        return workspaceTitleChanges;
     }
 
     @Override

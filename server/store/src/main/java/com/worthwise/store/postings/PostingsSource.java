@@ -2,7 +2,9 @@ package com.worthwise.store.postings;
 
 import com.worthwise.extent.SectionReader;
 import com.worthwise.keyword.ChunkSource;
+import com.worthwise.keyword.TitleChange;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The buffered chunks or one run of a searched workspace, with the pages of their documents. For one thread. */
@@ -35,10 +37,13 @@ sealed interface PostingsSource permits BufferSource, RunSource {
         return 0;
     }
 
+    /** Returns false only if the first page has no {@link TitleChanges}. */
+    boolean mayHaveTitleChanges();
+
     DocumentPage getPage(int pageIndex);
 
-    /** Returns the postings, without {@code endedChunks} if those are known. The source must have chunks. */
-    ChunkSource openPostings(@Nullable BitSet endedChunks);
+    /** Returns the postings, without {@code endedChunks} if those are known. Only a run can have {@code retitledChunks}. The source must have chunks. */
+    ChunkSource openPostings(@Nullable BitSet endedChunks, List<TitleChange.Range> retitledChunks);
 
     /** Returns the ordinal of the chunk that has {@code searchedOrdinal} in the result of {@link #openPostings}. */
     default int toOrdinal(int searchedOrdinal) {

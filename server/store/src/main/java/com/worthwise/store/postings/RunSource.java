@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.TermRun;
+import com.worthwise.keyword.TitleChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,11 @@ final class RunSource implements PostingsSource {
     }
 
     @Override
+    public boolean mayHaveTitleChanges() {
+        return location.getPage(0).hasTitleChanges();
+    }
+
+    @Override
     public DocumentPage getPage(int pageIndex) {
         DocumentPage page = pages.get(pageIndex);
         if (page == null) {
@@ -119,7 +126,7 @@ final class RunSource implements PostingsSource {
     }
 
     @Override
-    public ChunkSource openPostings(@Nullable BitSet endedChunks) {
+    public ChunkSource openPostings(@Nullable BitSet endedChunks, List<TitleChange.Range> retitledChunks) {
         return new ChunkSource.Run(
                 whole
                         ? TermRun.openWholeRun(
@@ -128,6 +135,7 @@ final class RunSource implements PostingsSource {
                                         .asByteBuffer(),
                                 location.lastPage.getRootBytes())
                         : TermRun.openRun(Objects.requireNonNull(root).asByteBuffer()),
-                endedChunks);
+                endedChunks,
+                retitledChunks);
     }
 }

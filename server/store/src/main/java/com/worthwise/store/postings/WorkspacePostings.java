@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of one searched workspace, and which of their chunks are live. For one thread. */
@@ -130,6 +131,13 @@ final class WorkspacePostings implements AutoCloseable {
         return entries;
     }
 
+    /** Returns the one source of each layer that can have {@code documentHash}. */
+    List<PostingsSource> listSources(long documentHash) {
+        return IntStream.range(0, layerEnds.size())
+                .mapToObj(layerIndex -> sources.get(findSourceIndex(layerIndex, documentHash)))
+                .toList();
+    }
+
     /** Returns an unsigned upper bound of the document hashes of {@code source}. */
     long getLastDocumentHash(PostingsSource source) {
         int nextIndex = sources.indexOf(source) + 1;
@@ -160,7 +168,9 @@ final class WorkspacePostings implements AutoCloseable {
                 for (int pageIndex = 0; pageIndex < source.getPageCount(); pageIndex++) {
                     DocumentPage page = source.getPage(pageIndex);
                     for (int index = 0; index < page.documents.getDocumentCount(); index++) {
-                        markEndedChunks(new EntryReference(page, index), layerIndex, endedChunks);
+                        if (!TitleChanges.isChange(page.documents, index)) {
+                            markEndedChunks(new EntryReference(page, index), layerIndex, endedChunks);
+                        }
                     }
                 }
             }

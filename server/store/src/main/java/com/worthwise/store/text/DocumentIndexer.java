@@ -3,6 +3,7 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.keyword.KeywordDocument;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
@@ -10,6 +11,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Table;
@@ -21,12 +23,12 @@ import com.worthwise.store.postings.PostingsDatabase;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,10 +98,11 @@ final class DocumentIndexer {
     /** The database must still have the rows that {@code changes} replace, and their postings. */
     void indexChanges(List<DocumentChange> changes, WriteBatch mutations) {
         List<DocumentChange> lackingText = new ArrayList<>();
+        Map<ByteString, Integer> allowedTitleChanges = new HashMap<>(0);
         for (DocumentChange change : changes) {
             if (change.isTombstone()) {
                 PostingsChanges.deleteDocument(mutations, change.key(), change.getPreviousChunkCount());
-            } else if (!tryIndexChange(change, getCarriedText(change.change()), mutations)) {
+            } else if (!tryIndexChange(change, getCarriedText(change.change()), allowedTitleChanges, mutations)) {
                 lackingText.add(change);
             }
         }
@@ -112,7 +115,7 @@ final class DocumentIndexer {
                                     .flatMap(DocumentIndexer::listOmittedRowKeys)
                                     .toList())
                     .iterator();
-            part.forEach(change -> tryIndexChange(change, completeText(change, rows), mutations));
+            part.forEach(change -> tryIndexChange(change, completeText(change, rows), allowedTitleChanges, mutations));
         }
     }
 
@@ -124,14 +127,24 @@ final class DocumentIndexer {
                 delta);
     }
 
-    /** Returns false, and adds nothing, if {@code text} lacks a chunk that must be analyzed. */
-    private boolean tryIndexChange(DocumentChange change, DocumentText text, WriteBatch mutations) {
+    /** Returns false, and adds nothing, if {@code text} lacks a chunk that must be analyzed. {@code allowedTitleChanges} has the remaining number for each workspace of the batch. */
+    private boolean tryIndexChange(
+            DocumentChange change,
+            DocumentText text,
+            Map<ByteString, Integer> allowedTitleChanges,
+            WriteBatch mutations) {
         Change next = change.change();
         ChunkList chunkList = text.getChunks();
         KeywordDocument document =
                 new KeywordDocument(next.getKey(), next.getVersion(), TextLayout.selectMetadata(next), text);
         List<KeywordDocument.Chunk> chunks = document.listChunks();
-        Set<ChunkHash> indexedHashes = findIndexedHashes(change, chunkList, chunks);
+        String previousTitle = findPreviousTitle(change);
+        boolean keepsTitle = next.getHeader().getTitle().equals(previousTitle);
+        TitleChange titleChange = keepsTitle || previousTitle == null
+                ? null
+                : tryChangeTitle(document, previousTitle, allowedTitleChanges);
+        Set<ChunkHash> indexedHashes =
+                keepsTitle || titleChange != null ? findIndexedHashes(change, chunkList, chunks) : Set.of();
         int keptCount = 0;
 
         for (int index = 0; index < chunkList.getChunkCount(); index++) {
@@ -141,24 +154,38 @@ final class DocumentIndexer {
                 return false;
             }
         }
-        indexedChunks.increment(PostingsChanges.putDocument(
-                mutations,
-                document,
-                chunks,
-                chunk -> !chunk.hash().isEmpty() && indexedHashes.contains(ChunkHash.fromBytes(chunk.hash())),
-                change.getPreviousChunkCount() - keptCount));
+        Predicate<KeywordDocument.Chunk> isIndexed =
+                chunk -> !chunk.hash().isEmpty() && indexedHashes.contains(ChunkHash.fromBytes(chunk.hash()));
+        int endedCount = change.getPreviousChunkCount() - keptCount;
+        indexedChunks.increment(
+                titleChange == null || titleChange.isEmpty()
+                        ? PostingsChanges.putDocument(mutations, document, chunks, isIndexed, endedCount)
+                        : database.putRetitledDocument(
+                                mutations, document, chunks, isIndexed, endedCount, titleChange));
         return true;
+    }
+
+    /** Returns null if all chunks must be analyzed again. */
+    private @Nullable TitleChange tryChangeTitle(
+            KeywordDocument document, String previousTitle, Map<ByteString, Integer> allowedTitleChanges) {
+        int remainingCount = allowedTitleChanges.compute(
+                Keys.getWorkspaceKey(document.key()),
+                (workspaceKey, count) -> (count == null ? database.countAllowedTitleChanges(workspaceKey) : count) - 1);
+        // The chunks of a document with the hash 0 could precede its title changes in a merge.
+        return remainingCount < 0 || Keys.getDocumentHash(document.key()) == 0
+                ? null
+                : document.compareTitle(previousTitle);
     }
 
     /** Returns hashes whose postings stay valid. It reads nothing, so it can omit some if the feed does not describe the previous document. */
     private static Set<ChunkHash> findIndexedHashes(
             DocumentChange change, ChunkList chunkList, List<KeywordDocument.Chunk> chunks) {
-        if (chunkList.getChunkCount() == 0 || !keepsTitle(change)) {
+        if (chunkList.getChunkCount() == 0) {
             return Set.of();
         }
         // The first chunk has more of a long title than the others.
         boolean equalTitles = chunks.size() > 1
-                && Arrays.equals(chunks.getFirst().title(), chunks.getLast().title());
+                && chunks.getFirst().titleTerms().equals(chunks.getLast().titleTerms());
         TextLayout previous = TextStore.getPreviousLayout(change);
         Change next = change.change();
         if (previous.textVersion() == next.getTextVersion()) {
@@ -184,15 +211,19 @@ final class DocumentIndexer {
         return chunkList.selectChunks(index -> baseOffsets[index] >= 0).collectHashes();
     }
 
-    private static boolean keepsTitle(DocumentChange change) {
+    /** Returns null if it is not known. */
+    private static @Nullable String findPreviousTitle(DocumentChange change) {
         byte[] row = change.previousRow();
-        return row == null
-                ? change.previous() != null && change.previous().getKeepsTitle()
-                : TextLayout.hasMetadata(row)
-                        && TextLayout.parseMetadata(row)
-                                .getHeader()
-                                .getTitle()
-                                .equals(change.change().getHeader().getTitle());
+        PreviousDocument previous = change.previous();
+        if (row != null) {
+            return TextLayout.hasMetadata(row)
+                    ? TextLayout.parseMetadata(row).getHeader().getTitle()
+                    : null;
+        }
+        if (previous != null && previous.getKeepsTitle()) {
+            return change.change().getHeader().getTitle();
+        }
+        return previous != null && previous.hasReplacedTitle() ? previous.getReplacedTitle() : null;
     }
 
     private static boolean omitsLiterals(Change change) {

@@ -11,6 +11,7 @@ import com.worthwise.keyword.KeywordDocument;
 import com.worthwise.keyword.QueryTerms;
 import com.worthwise.keyword.SearchStorage;
 import com.worthwise.keyword.TermSearch;
+import com.worthwise.keyword.TitleChange;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
@@ -18,6 +19,7 @@ import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.KeywordStatistics;
 import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;
@@ -31,10 +33,12 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.storage.LocalDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,9 +48,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +77,7 @@ class PostingsDatabaseTest {
     private PostingsContext context;
     private PostingsDatabase database;
     private long version;
+    private long analyzedChunkCount;
     private boolean nearDeadline;
 
     /** {@code texts} are the distinct chunks. */
@@ -141,6 +152,55 @@ class PostingsDatabaseTest {
         assertPostingsMatchPages();
     }
 
+    /** The workspace then grows past the size up to which a search reads all pages, while its first segment stays as it is. */
+    @Test
+    void titleChangesAnalyzeNoChunkAndStayInEffectWhileTheWorkspaceGrows() {
+        startNode(64_000_000, 0);
+        for (int index = 0; index < 6400; index++) {
+            putPage(createKey("large", index), "w1 " + chooseWord(), "u" + random.nextInt(3), createTexts(5));
+        }
+        simulation.waitForResult(database.eraseObsoleteData());
+        long importedCount = analyzedChunkCount;
+        for (int round = 0; round < 3; round++) {
+            for (int index = 0; index < 100; index++) {
+                ByteString key = createKey("large", index * (round + 1));
+                putPage(key, "w1 ".repeat(random.nextInt(20)) + chooseWord(), "rare", pagesByKey.get(key).texts);
+            }
+            assertSearchEqualsScan("large", "rare", 50, true);
+            writeBuffer();
+        }
+        assertThat(analyzedChunkCount).isEqualTo(importedCount);
+        assertPostingsMatchPages();
+
+        for (int index = 6400; index < 7000; index++) {
+            putPage(createKey("large", index), chooseWord(), "u1", createTexts(5));
+        }
+        writeBuffer();
+        assertThat(database.countAllowedTitleChanges(Keys.createWorkspaceKey("large")))
+                .isZero();
+        assertSearchEqualsScan("large", "rare", 50, false);
+        simulation.waitForResult(database.eraseObsoleteData());
+        assertSearchEqualsScan("large", "rare", 50, true);
+        assertPostingsMatchPages();
+    }
+
+    @Test
+    void pendingTitleChangesOfAWorkspaceAreLimited() {
+        startNode(64_000_000, 0);
+        ByteString key = createKey("w", 50);
+        putPage(key, "first", "u1", createTexts(3));
+        writeBuffer();
+        long importedCount = analyzedChunkCount;
+        for (int count = 0; count < 3000 && analyzedChunkCount == importedCount; count++) {
+            putPage(key, "w" + count, "u1", pagesByKey.get(key).texts);
+            if (count % 100 == 99) {
+                writeBuffer();
+            }
+        }
+        assertThat(analyzedChunkCount).isGreaterThan(importedCount);
+        assertSearchEqualsScan("w", "u1", 50, true);
+    }
+
     @Test
     void searchResolvesChunksInSeveralBatchesIfNewerLayersHaveLongReaderLists() {
         startNode(64_000_000, 0);
@@ -154,6 +214,71 @@ class PostingsDatabaseTest {
 
         assertSearchEqualsScan("large", "u1", 1000, false);
         assertSearchEqualsScan("large", "rare", 50, false);
+    }
+
+    /**
+     * Each page has two chunks, and a title that is w1 or w2. Whatever a search overlaps, it must find each chunk once, and by exactly one of
+     * those terms.
+     */
+    @Test
+    void searchesSeeOneStateWhileOtherThreadsEditFlushAndMerge(@TempDir Path directory) throws Exception {
+        int pageCount = 300;
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+            context = new PostingsContext(
+                    new LocalDisk(directory, 64 << 20),
+                    threads,
+                    new SectionCache(() -> 100_000, metrics),
+                    150_000,
+                    metrics);
+            database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
+            for (int index = 0; index < pageCount; index++) {
+                putPage(createKey("w", index), "w1", "u1", List.of("first", "second"));
+            }
+            Future<?> writer = threads.submit(() -> {
+                for (int count = 1; count <= 6000; count++) {
+                    ByteString key = createKey("w", random.nextInt(pageCount));
+                    Page page = pagesByKey.get(key);
+                    putPage(
+                            key,
+                            "w" + random.nextInt(1, 3),
+                            "u1",
+                            random.nextBoolean() ? page.texts : List.of("first", "edit" + count));
+                    if (count % 2000 == 0) {
+                        database.eraseObsoleteData().join();
+                    }
+                }
+            });
+            SearchKeywordsRequest request = createRequest("w", "u1", 1000).toBuilder()
+                    .clearTerms()
+                    .addAllTerms(List.of(ByteString.copyFromUtf8("w1"), ByteString.copyFromUtf8("w2")))
+                    .build();
+            Callable<Void> searcher = () -> {
+                do {
+                    SearchKeywordsResponse response = search(request);
+                    KeywordStatistics statistics = response.getStatistics();
+                    assertThat(statistics.getChunkCount()).isEqualTo(2L * pageCount);
+                    assertThat(statistics.getMatchCounts(0) + statistics.getMatchCounts(1))
+                            .isEqualTo(2L * pageCount);
+                    assertThat(response.getCandidatesList().stream()
+                                    .map(chunk -> chunk.getDocumentKey().concat(chunk.getChunkHash()))
+                                    .distinct()
+                                    .count())
+                            .isEqualTo(2L * pageCount);
+                } while (!writer.isDone());
+                return null;
+            };
+            try {
+                for (Future<Void> result : threads.invokeAll(List.of(searcher, searcher, searcher))) {
+                    result.get();
+                }
+                writer.get();
+                assertSearchEqualsScan("w", "u1", 1000, true);
+                assertPostingsMatchPages();
+            } finally {
+                database.close();
+            }
+        }
     }
 
     @Test
@@ -173,9 +298,7 @@ class PostingsDatabaseTest {
         for (int index = 0; index < 1400; index++) {
             putPage(createKey("large", index), "title", "u1", createTexts(5));
             if (index % 200 == 199) {
-                // The second flush finds the replica idle.
-                database.flush();
-                database.flush();
+                writeBuffer();
                 simulation.runFor(Duration.ofSeconds(1));
             }
         }
@@ -317,6 +440,12 @@ class PostingsDatabaseTest {
         return ByteString.copyFrom(key);
     }
 
+    /** The second flush finds the replica idle. */
+    private void writeBuffer() {
+        database.flush();
+        database.flush();
+    }
+
     private void importLargeWorkspace() {
         for (int index = 0; index < 9000; index++) {
             putPage(createKey("large", index), chooseWord(), "u" + random.nextInt(3), createTexts(5));
@@ -333,7 +462,7 @@ class PostingsDatabaseTest {
                         random.nextInt(5) == 0 ? "" : chooseWord(),
                         "u" + random.nextInt(3),
                         createTexts(random.nextInt(40) == 0 ? 30 : random.nextInt(6)));
-            case 1 -> putPage(key, chooseWord(), old.reader, old.texts);
+            case 1 -> putPage(key, chooseWord() + " w" + random.nextInt(1, 3), old.reader, old.texts);
             case 2 -> putPage(key, old.title, "u" + random.nextInt(3), old.texts);
             case 3 -> {
                 WriteBatch batch = new WriteBatch();
@@ -358,20 +487,24 @@ class PostingsDatabaseTest {
     private void putPage(ByteString key, String title, String reader, List<String> texts) {
         Page page = new Page(++version, title, reader, texts);
         Page old = pagesByKey.put(key, page);
-        List<ByteString> indexedHashes = old == null || !old.title.equals(title)
+        KeywordDocument document = page.toDocument(key);
+        TitleChange change = old == null
+                        || old.title.equals(title)
+                        || database.countAllowedTitleChanges(Keys.getWorkspaceKey(key)) <= 0
+                ? null
+                : document.compareTitle(old.title);
+        List<ByteString> indexedHashes = old == null || (!old.title.equals(title) && change == null)
                 ? List.of()
                 : old.toDocument(key).listChunks().stream()
                         .map(KeywordDocument.Chunk::hash)
                         .toList();
-        KeywordDocument document = page.toDocument(key);
         WriteBatch batch = new WriteBatch();
         batch.put(DOCUMENTS, key.toByteArray(), new byte[1]);
-        PostingsChanges.putDocument(
-                batch,
-                document,
-                document.listChunks(),
-                chunk -> indexedHashes.contains(chunk.hash()),
-                old == null ? 0 : 1);
+        Predicate<KeywordDocument.Chunk> isIndexed = chunk -> indexedHashes.contains(chunk.hash())
+                && (change == null || !chunk.hash().isEmpty());
+        analyzedChunkCount += change == null
+                ? PostingsChanges.putDocument(batch, document, document.listChunks(), isIndexed, old == null ? 0 : 1)
+                : database.putRetitledDocument(batch, document, document.listChunks(), isIndexed, 1, change);
         database.write(batch);
     }
 

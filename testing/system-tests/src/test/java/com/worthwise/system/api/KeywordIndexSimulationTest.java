@@ -96,7 +96,7 @@ class KeywordIndexSimulationTest {
             paragraphs.add(createParagraph());
             putPage("d" + index, new Page(page.title, paragraphs, page.reader, page.size));
             workspace
-                    .patchDocument("d" + index, "{'readers': ['ann'], 'attributes': {'size': 11}}")
+                    .patchDocument("d" + index, "{'title': 'renamed', 'readers': ['ann'], 'attributes': {'size': 11}}")
                     .requireSuccess();
         }
         api.waitUntilSettled();

@@ -82,7 +82,8 @@ public final class ExactBm25 {
 
     private void countTerms(byte[] text, int weight, ChunkTerms chunk) {
         DocumentTerms.visitHashes(text, hash -> {
-            chunk.length += weight;
+            // A title does not count for the length.
+            chunk.length += weight == TITLE_WEIGHT ? 0 : 1;
             int index = indexesByTerm.getOrDefault(hash, -1);
             if (index >= 0) {
                 chunk.frequenciesByTermIndex.addTo(index, weight);

@@ -276,11 +276,12 @@ final class TermRunBenchmark {
     }
 
     private static void addChunks(String title, byte[] text, List<KeywordDocument.Chunk> chunks) {
+        ByteBuffer titleTerms = KeywordDocument.analyzeTitle(title.getBytes(UTF_8));
         ChunkList list = Chunker.splitText(text);
         for (int index = 0; index < list.getChunkCount(); index++) {
             int start = list.getStartByte(index);
             byte[] chunkText = Arrays.copyOfRange(text, start, start + list.getLengthBytes(index));
-            chunks.add(new KeywordDocument.Chunk(ByteString.EMPTY, title.getBytes(UTF_8), () -> chunkText));
+            chunks.add(new KeywordDocument.Chunk(ByteString.EMPTY, titleTerms, () -> chunkText));
         }
     }
 
