@@ -1,5 +1,7 @@
 package com.worthwise.extent;
 
+import com.google.protobuf.UnsafeByteOperations;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
@@ -22,33 +24,40 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. */
+/** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. For one thread at a time. */
 public final class AccessFilter {
-    private static final int MAX_MEMOIZED_ACCESS_BYTES = 1024;
-    private static final int MAX_MEMO_BYTES = 256 << 10;
-    private static final int MEMO_ENTRY_BYTES = 64;
-    private static final int MAX_MEMO_MISS_EXCESS = 128;
-
+    private static final byte[] NO_BYTES = {};
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private final DocumentMatcher matcher;
     private final LongSet principalHashes;
     private final @Nullable LongSet documentHashes;
-    private final Map<ByteString, Boolean> resultsByAccess = new HashMap<>();
-    private int memoBytes;
 
-    /** The lookups in the memo that missed, less those that hit. */
-    private int memoMissExcess;
+    /** Null if the filter has no conditions. */
+    private final @Nullable LongSet attributeNameHashes;
+
+    private final MemoizedPredicate accessResults = new MemoizedPredicate(this::evaluateAccess);
+
+    /** One attribute such as a timestamp makes all accesses distinct, while the tested attributes still have few values. */
+    private final MemoizedPredicate attributeResults = new MemoizedPredicate(this::evaluateAttributes);
+
+    private byte[] buffer = NO_BYTES;
 
     public AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
         principalHashes = LongOpenHashSet.toSetWithExpectedSize(
                 filter.getPrincipalsList().stream()
-                        .mapToLong(principal -> HASHER.hashBytesToLong(principal.getBytes(StandardCharsets.UTF_8))),
+                        .mapToLong(AccessFilter::hashString),
                 4 * filter.getPrincipalsCount());
+        attributeNameHashes = matcher.hasConditions() ? LongOpenHashSet.toSet(matcher.streamAttributeNames().mapToLong(AccessFilter::hashString)) : null;
         documentHashes = filter.hasDocuments()
                 ? new LongOpenHashSet(filter.getDocuments().getHashesList())
                 : null;
+    }
+
+    /** Returns the hashes of the documents to which the search is limited, or null. */
+    public @Nullable LongSet getDocumentHashes() {
+        return documentHashes;
     }
 
     /** Returns false if the search is limited to documents with other hashes. */
@@ -57,49 +66,59 @@ public final class AccessFilter {
     }
 
     public boolean matchesAccess(ByteString encodedAccess) {
-        // Many misses mean that the values are mostly distinct, and hashing them would be wasted.
-        boolean memoized = memoMissExcess < MAX_MEMO_MISS_EXCESS
-                && memoBytes + encodedAccess.size() < MAX_MEMO_BYTES
-                && encodedAccess.size() <= MAX_MEMOIZED_ACCESS_BYTES;
-        Boolean known = memoized ? resultsByAccess.get(encodedAccess) : null;
-        memoMissExcess += !memoized ? 0 : known == null ? 1 : -1;
-        if (known != null) {
-            return known;
-        }
-        boolean matches = evaluateAccess(encodedAccess);
-        if (memoized) {
-            // A copy, because the value shares the bytes of a whole extent.
-            resultsByAccess.put(ByteString.copyFrom(encodedAccess.asReadOnlyByteBuffer()), matches);
-            memoBytes += MEMO_ENTRY_BYTES + encodedAccess.size();
-        }
-        return matches;
+        return accessResults.evaluateValue(encodedAccess);
     }
 
-    /** Decodes only a reader with the hash of a principal, and the attributes only for a filter with conditions. */
+    /** Decodes only a reader with the hash of a principal, and the attributes with the hash of a name in the filter. */
     private boolean evaluateAccess(ByteString encodedAccess) {
-        byte[] bytes = encodedAccess.toByteArray();
-        CodedInputStream input = CodedInputStream.newInstance(bytes);
+        if (buffer.length < encodedAccess.size()) {
+            buffer = new byte[2 * encodedAccess.size()];
+        }
+        encodedAccess.copyTo(buffer, 0);
+        CodedInputStream input = CodedInputStream.newInstance(buffer, 0, encodedAccess.size());
         boolean readable = false;
-        List<Attribute> attributes = new ArrayList<>(0);
+        int testedBytes = 0;
         try {
-            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-                int field = WireFormat.getTagFieldNumber(tag);
-                if (field == DocumentAccess.READERS_FIELD_NUMBER && !readable) {
-                    int length = input.readRawVarint32();
-                    int offset = input.getTotalBytesRead();
-                    input.skipRawBytes(length);
-                    readable = principalHashes.contains(HASHER.hashBytesToLong(bytes, offset, length))
-                            && matcher.isPrincipal(new String(bytes, offset, length, StandardCharsets.UTF_8));
-                } else if (field == DocumentAccess.ATTRIBUTES_FIELD_NUMBER && matcher.hasConditions()) {
-                    attributes.add(input.readMessage(Attribute.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-                } else {
-                    input.skipField(tag);
+            while (!input.isAtEnd()) {
+                int fieldStart = input.getTotalBytesRead();
+                int field = WireFormat.getTagFieldNumber(input.readTag());
+                int length = input.readRawVarint32();
+                int offset = input.getTotalBytesRead();
+                boolean tested = field == DocumentAccess.ATTRIBUTES_FIELD_NUMBER
+                        && attributeNameHashes != null
+                        && attributeNameHashes.contains(readNameHash(input));
+                input.skipRawBytes(offset + length - input.getTotalBytesRead());
+                if (tested) {
+                    // The start of the buffer, which has been read, collects the tested fields.
+                    System.arraycopy(buffer, fieldStart, buffer, testedBytes, offset + length - fieldStart);
+                    testedBytes += offset + length - fieldStart;
+                } else if (field == DocumentAccess.READERS_FIELD_NUMBER && !readable) {
+                    readable = principalHashes.contains(HASHER.hashBytesToLong(buffer, offset, length))
+                            && matcher.isPrincipal(new String(buffer, offset, length, StandardCharsets.UTF_8));
                 }
             }
         } catch (IOException e) {
             throw createCorruption(e);
         }
-        return readable && matcher.matchesAttributes(attributes);
+        return readable
+                && (attributeNameHashes == null
+                        || attributeResults.evaluateValue(UnsafeByteOperations.unsafeWrap(buffer, 0, testedBytes)));
+    }
+
+    /** {@code input} is at the start of an attribute, whose first field is its name unless that is empty. */
+    private long readNameHash(CodedInputStream input) throws IOException {
+        int length = WireFormat.getTagFieldNumber(input.readTag()) == Attribute.NAME_FIELD_NUMBER ? input.readRawVarint32() : 0;
+        int offset = input.getTotalBytesRead();
+        input.skipRawBytes(length);
+        return HASHER.hashBytesToLong(buffer, offset, length);
+    }
+
+    private boolean evaluateAttributes(ByteString encodedAccess) {
+        return matcher.matchesAttributes(parseAccess(encodedAccess).getAttributesList());
+    }
+
+    private static long hashString(String value) {
+        return HASHER.hashBytesToLong(value.getBytes(StandardCharsets.UTF_8));
     }
 
     private static DiskException createCorruption(IOException cause) {

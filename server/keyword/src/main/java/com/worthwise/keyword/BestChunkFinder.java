@@ -95,7 +95,9 @@ final class BestChunkFinder {
 
     /** Returns true if it has restricted the allowed chunks to those that the storage selects. */
     private boolean restrictIfSelective(double checkCount) {
-        if (restricted || checkCount < 4 || checkCount * MIN_TIER_SIZE * TIER_CHUNK_COST < chunkCount) {
+        // If all terms lead, the chunks are checked in the order of their scores, and only until there are enough.
+        int selectedCount = leadingCount == termIndexes.length ? Math.min(count, MIN_TIER_SIZE) : MIN_TIER_SIZE;
+        if (restricted || checkCount < 4 || checkCount * selectedCount * TIER_CHUNK_COST < chunkCount) {
             return false;
         }
         restricted = true;

@@ -1,5 +1,7 @@
 package com.worthwise.protocol;
 
+import java.util.stream.Stream;
+
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
@@ -68,6 +70,11 @@ public final class DocumentMatcher {
     /** Returns false if {@link #matchesAttributes} holds for every document. */
     public boolean hasConditions() {
         return !conditionsByName.isEmpty() || !groups.isEmpty();
+    }
+
+    /** Returns the names of the attributes on which the result of {@link #matchesAttributes} depends. */
+    public Stream<String> streamAttributeNames() {
+        return Stream.concat(conditionsByName.keySet().stream(), valueIndexesByName.keySet().stream());
     }
 
     /** The names of {@code attributes} must be distinct. */
@@ -210,7 +217,10 @@ public final class DocumentMatcher {
 
         /** Returns an object that is equal for equal values of one type, such as the numbers 1 and 1.0. */
         private static Object normalizeValue(AttributeValue value) {
-            return value.hasNumberValue() ? new BigDecimal(value.getNumberValue()).stripTrailingZeros() : value;
+            if (value.hasNumberValue()) {
+                return new BigDecimal(value.getNumberValue()).stripTrailingZeros();
+            }
+            return value.hasStringValue() ? value.getStringValue() : Boolean.valueOf(value.getBooleanValue());
         }
     }
 }

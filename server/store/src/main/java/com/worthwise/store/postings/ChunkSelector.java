@@ -94,8 +94,9 @@ final class ChunkSelector {
     /** Returns the ordinals of the selected chunks of {@code source}, and possibly others. It omits some if {@code mustStop} becomes true. */
     BitSet selectAllChunks(PostingsSource source, BooleanSupplier mustStop) {
         BitSet selected = new BitSet();
-        for (int start = 0, end; start < source.getPageCount() && !mustStop.getAsBoolean(); start = end) {
-            end = Math.min(source.getPageCount(), start + MAX_BATCH_PAGE_COUNT);
+        BitSet pageIndexes = listSearchedPages(source);
+        for (int start = pageIndexes.nextSetBit(0), end; start >= 0 && !mustStop.getAsBoolean(); start = pageIndexes.nextSetBit(end)) {
+            end = Math.min(pageIndexes.nextClearBit(start), start + MAX_BATCH_PAGE_COUNT);
             while (end > start + 1
                     && (source.getUnreadBytes(start, end - 1) > MAX_BATCH_BYTES
                             || countNewerBytes(source, start, end) > MAX_BATCH_BYTES)) {
@@ -127,6 +128,18 @@ final class ChunkSelector {
             }
         }
         return selected;
+    }
+
+    /** Returns the indexes of the pages of {@code source} that can hold a document of the search. */
+    private BitSet listSearchedPages(PostingsSource source) {
+        BitSet pageIndexes = new BitSet();
+        LongSet documentHashes = filter.getDocumentHashes();
+        if (documentHashes == null || documentHashes.size() >= source.getPageCount()) {
+            pageIndexes.set(0, source.getPageCount());
+        } else {
+            documentHashes.forEach(hash -> pageIndexes.set(source.findPageByHash(hash)));
+        }
+        return pageIndexes;
     }
 
     /** Returns the unread bytes that newer layers have for the pages of {@code source} from {@code startIndex} up to {@code endIndex}. */
