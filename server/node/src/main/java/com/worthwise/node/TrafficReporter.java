@@ -1,5 +1,7 @@
 package com.worthwise.node;
 
+import com.worthwise.runtime.ProcessResources;
+
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeTraffic;
@@ -19,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the node's request rates of the last 10 s, from its meters, to each heartbeat. */
+/** Adds the node's request rates of the last 10 s, from its meters, and its memory to each heartbeat. */
 final class TrafficReporter implements ControllerLink.Participant {
     private static final long SAMPLE_INTERVAL_MILLIS = 1000;
     private static final int MAX_SAMPLE_COUNT = 11;
@@ -28,6 +30,7 @@ final class TrafficReporter implements ControllerLink.Participant {
     private static final int MIN_EMBEDDER_FAILURE_COUNT = 2;
 
     private final Clock clock;
+    private final long memoryLimitBytes;
     private final @Nullable Timer searchTimer;
     private final CounterWindow writes;
     private final CounterWindow failures;
@@ -51,7 +54,8 @@ final class TrafficReporter implements ControllerLink.Participant {
     }
 
     /** The roles must have registered their meters. */
-    TrafficReporter(MeterRegistry registry, Clock clock) {
+    TrafficReporter(MeterRegistry registry, Clock clock, long memoryLimitBytes) {
+        this.memoryLimitBytes = memoryLimitBytes;
         embedderOutage = registry.find("worthwise.vector.embedding.outage").gauge();
         this.clock = clock;
         searchTimer = registry.find("worthwise.gateway.requests")
@@ -83,6 +87,8 @@ final class TrafficReporter implements ControllerLink.Participant {
 
     private NodeTraffic sampleTraffic(double windowSeconds) {
         NodeTraffic.Builder result = NodeTraffic.newBuilder()
+                .setResidentMemoryBytes(ProcessResources.readResidentBytes().orElse(0))
+                .setMemoryLimitBytes(memoryLimitBytes)
                 .setEmbedderFailing(embedderOutage != null && embedderOutage.value() > 0)
                 .setWritesPerSecond(writes.sampleIncrease() / windowSeconds)
                 .setFailuresPerSecond(failures.sampleIncrease() / windowSeconds);
@@ -94,15 +100,25 @@ final class TrafficReporter implements ControllerLink.Participant {
             HistogramSnapshot latest = searchTimer.takeSnapshot();
             HistogramSnapshot oldest = addSample(searchSamples, latest);
             result.setSearchesPerSecond((latest.count() - oldest.count()) / windowSeconds);
-            CountAtBucket[] buckets = latest.histogramCounts();
-            for (int index = 0; index < buckets.length; index++) {
-                result.addSearchLatencyBucketsBuilder()
-                        .setMaxMillis((int) buckets[index].bucket(TimeUnit.MILLISECONDS))
-                        .setSearchesPerSecond(
-                                (buckets[index].count() - oldest.histogramCounts()[index].count()) / windowSeconds);
-            }
+            result.setSlowestSearchMillis(latest.max(TimeUnit.MILLISECONDS));
+            addLatencyBuckets(latest.histogramCounts(), oldest.histogramCounts(), windowSeconds, result);
         }
         return result.build();
+    }
+
+    /** The buckets are cumulative. It adds only those at which the count rises, and their predecessors as lower bounds. */
+    private static void addLatencyBuckets(CountAtBucket[] latest, CountAtBucket[] oldest, double windowSeconds, NodeTraffic.Builder traffic) {
+        double previousCount = 0;
+        for (int index = 0; index < latest.length; index++) {
+            int nextIndex = Math.min(index + 1, latest.length - 1);
+            double count = latest[index].count() - oldest[index].count();
+            if (latest[nextIndex].count() - oldest[nextIndex].count() > previousCount) {
+                traffic.addSearchLatencyBucketsBuilder()
+                        .setMaxMillis((int) latest[index].bucket(TimeUnit.MILLISECONDS))
+                        .setSearchesPerSecond(count / windowSeconds);
+            }
+            previousCount = count;
+        }
     }
 
     /** Returns the oldest sample that remains in the window. */

@@ -89,12 +89,15 @@ final class StatusJson {
         json.writeStringField("failure_domain", node.getFailureDomain());
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
         json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
+        NodeTraffic traffic = status.getTraffic();
+        JsonOutput.writeOptionalField(json, "resident_memory_bytes", traffic.getResidentMemoryBytes() > 0, traffic.getResidentMemoryBytes());
+        JsonOutput.writeOptionalField(json, "memory_limit_bytes", traffic.getMemoryLimitBytes() > 0, traffic.getMemoryLimitBytes());
         JsonOutput.writeStringsField(json, "quarantined_replicas", status.getQuarantinedReplicasList());
-        String modelMismatch = status.getTraffic().getModelMismatch();
+        String modelMismatch = traffic.getModelMismatch();
         if (!modelMismatch.isEmpty()) {
             json.writeStringField("model_mismatch", modelMismatch);
         }
-        writeTraffic(json, status.getTraffic());
+        writeTraffic(json, traffic);
     }
 
     private static void writeTraffic(JsonGenerator json, NodeTraffic traffic) throws IOException {
@@ -107,6 +110,7 @@ final class StatusJson {
                     json.writeNumberField("max_ms", bucket.getMaxMillis());
                     json.writeNumberField("searches_per_second", bucket.getSearchesPerSecond());
                 });
+        json.writeNumberField("slowest_search_ms", traffic.getSlowestSearchMillis());
         json.writeBooleanField("embedder_failing", traffic.getEmbedderFailing());
         json.writeEndObject();
     }

@@ -18,16 +18,20 @@ public final class ConsoleFiles {
     private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
     private static final List<String> FILE_NAMES = List.of(
+            "api.js",
+            "backup.js",
             "console.css",
             "console.js",
             "health.js",
             "icon.svg",
             "nodes.js",
+            "page.js",
             "plots.js",
             "ranges.js",
             "search.js",
             "traffic.js",
-            "view.js");
+            "view.js",
+            "workspaces.js");
 
     /** Trusted Types make the browser refuse every assignment of a string as HTML. */
     private static final String CONTENT_SECURITY_POLICY =

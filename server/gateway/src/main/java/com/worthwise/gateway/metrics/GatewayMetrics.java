@@ -21,6 +21,12 @@ public final class GatewayMetrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    /** Percentiles are interpolated within a bucket, so up to 5 s these steps keep the error of a search's below a third. */
+    private static final Duration[] SEARCH_BUCKETS = IntStream.of(
+                    1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 200, 250, 300, 400, 500, 600, 800, 1000, 1200, 1500, 2000, 2500, 3000, 4000, 5000, 10_000, 60_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final MeterRegistry registry;
     private final Map<Event, Counter> eventCounters = new EnumMap<>(Event.class);
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
@@ -73,11 +79,11 @@ public final class GatewayMetrics {
                             "code",
                             code.getCode()));
         }
-        searchLag = createTimer("search.lag", "lag_ms of search responses");
+        searchLag = createTimer("search.lag", "lag_ms of search responses", DURATION_BUCKETS);
     }
 
     public Timer createRequestTimer(String endpoint) {
-        return createTimer("requests", "Time from receiving a request to its response", "endpoint", endpoint);
+        return createTimer("requests", "Time from receiving a request to its response", endpoint.equals("search") ? SEARCH_BUCKETS : DURATION_BUCKETS, "endpoint", endpoint);
     }
 
     public void registerInFlightGauges(String pool, Supplier<Number> requestCount, Supplier<Number> bodyBytes) {
@@ -124,11 +130,11 @@ public final class GatewayMetrics {
                 .register(registry);
     }
 
-    private Timer createTimer(String name, String description, String... tags) {
+    private Timer createTimer(String name, String description, Duration[] buckets, String... tags) {
         return Timer.builder(PREFIX + name)
                 .description(description)
                 .tags(tags)
-                .serviceLevelObjectives(DURATION_BUCKETS)
+                .serviceLevelObjectives(buckets)
                 .register(registry);
     }
 }

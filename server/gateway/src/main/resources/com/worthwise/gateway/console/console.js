@@ -1,37 +1,34 @@
-// Sign-in and polling. The API key is kept in a variable only, so a reload signs out.
+// Sign-in and polling.
+import { sendRequest, setApiKey } from "./api.js";
+import { renderBackup } from "./backup.js";
 import { renderHealth, trackNewPartitions } from "./health.js";
-import { renderNodes, renderTotals } from "./nodes.js";
+import { renderNodes, renderTotals, renderZones } from "./nodes.js";
+import { lookUpPage } from "./page.js";
 import { appendSample } from "./plots.js";
-import { renderRanges } from "./ranges.js";
+import { fetchWorkspaceRanges, renderRanges } from "./ranges.js";
 import { runSearch } from "./search.js";
-import { createBadge, createElement, getElement } from "./view.js";
+import { createBadge, createElement, getElement, updateChildren } from "./view.js";
+import { refreshTopWorkspaces } from "./workspaces.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 15_000;
 
-let apiKey = "";
+/** While a request for the status takes longer than this, the page no longer presents the previous one as current. */
+const MAX_STATUS_DELAY_MILLIS = 2000;
+
+const NO_CONTROLLER_MESSAGE =
+  "The controller has no leader that this gateway can reach, so the status is unknown. Start the log nodes that are down." +
+  " Searches and writes do not need the controller.";
+
 let pollTimer;
 let knownNodes = [];
+let latestStatus = null;
+let workspaceRanges = {};
+let backup = null;
+let refreshingDetails = false;
 
-/** Sends a GET, or a POST of the JSON text `body`. The error of a refused request has its HTTP `status`. */
-async function sendRequest(path, body) {
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${apiKey}`, "content-type": "application/json" },
-    body,
-    cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  if (!response.ok) {
-    const problem = await response.json().catch(() => ({ detail: response.statusText }));
-    throw Object.assign(new Error(`${response.status}: ${problem.detail}`), { status: response.status });
-  }
-  return response.json();
-}
-
-function showError(message, elementId = "error") {
-  getElement(elementId).textContent = message;
-  getElement(elementId).hidden = message === "";
+function showError(...parts) {
+  updateChildren(getElement("error"), ...parts);
+  getElement("error").hidden = parts.length === 0;
 }
 
 function setSignedIn(signedIn) {
@@ -40,69 +37,87 @@ function setSignedIn(signedIn) {
   getElement("dashboard").hidden = !signedIn;
 }
 
-function renderCluster(status, visibleShards) {
+function renderCluster(status) {
+  latestStatus = status;
   knownNodes = status.nodes;
   trackNewPartitions(status);
-  showError("");
+  showError();
   setSignedIn(true);
   getElement("cluster").hidden = false;
   getElement("cluster").classList.remove("outdated");
-  renderHealth(status);
+  renderHealth(status, backup);
   renderTotals(status);
-  renderRanges(status, visibleShards);
+  renderRanges(status, workspaceRanges.shards);
   renderNodes(status);
+  renderZones(status);
   appendSample(status);
+}
+
+/** These requests have their own failures, and must not delay the status. */
+async function refreshDetails() {
+  if (refreshingDetails) {
+    return;
+  }
+  refreshingDetails = true;
+  await Promise.allSettled([
+    refreshTopWorkspaces(),
+    sendRequest("/v1/admin/backup")
+      .catch(() => null)
+      .then((report) => {
+        backup = report;
+        renderBackup(report);
+      }),
+    fetchWorkspaceRanges().then((ranges) => {
+      workspaceRanges = ranges;
+      renderRanges(latestStatus, ranges.shards);
+    }),
+  ]);
+  refreshingDetails = false;
 }
 
 function createConsoleLink(node) {
   return Object.assign(createElement("a", "", node.name), { href: `${location.protocol}//${node.address}/console` });
 }
 
+function markOutdated() {
+  updateChildren(getElement("health"), createBadge("bad", "No status"));
+  getElement("cluster").classList.add("outdated");
+}
+
 function renderFailure(error) {
-  if (error.status) {
+  if (error.status === 503) {
+    showError(Object.assign(createElement("span", "", NO_CONTROLLER_MESSAGE), { title: error.message }));
+  } else if (error.status) {
     showError(`The cluster's status is unavailable. ${error.message}`);
   } else {
-    showError(`The gateway at ${location.host} does not answer.`);
     const links = knownNodes
       .filter((node) => node.state === "up" && node.roles.includes("gateway") && node.address !== location.host)
       .flatMap((node) => [" ", createConsoleLink(node)]);
-    getElement("error").append(links.length > 0 ? " Other gateways:" : "", ...links);
+    showError(`The gateway at ${location.host} does not answer.`, links.length > 0 ? " Other gateways:" : "", ...links);
   }
   for (const total of document.querySelectorAll("#totals dd")) {
-    total.textContent = "unknown";
+    updateChildren(total, "unknown");
   }
   const getState = (node) => (!error.status && node.address === location.host ? "unreachable" : "unknown");
   renderNodes({ nodes: knownNodes.map((node) => ({ ...node, state: getState(node) })) });
-  getElement("health").replaceChildren(createBadge("bad", "No status"));
+  markOutdated();
   if (!getElement("cluster").hidden) {
-    getElement("cluster").classList.add("outdated");
     appendSample(null);
   }
 }
 
-/** Returns the `shards` of the selected workspace, if there is one, and the `failure` of a request that got none. */
-async function fetchVisibleShards() {
-  const workspaceId = getElement("range-workspace").value;
-  try {
-    return workspaceId === ""
-      ? {}
-      : await sendRequest(`/v1/admin/cluster?workspace_id=${encodeURIComponent(workspaceId)}`);
-  } catch (error) {
-    return { shards: [], failure: error.message };
-  }
-}
-
 async function pollStatus() {
+  const delayTimer = setTimeout(markOutdated, MAX_STATUS_DELAY_MILLIS);
   try {
-    const [status, { shards, failure }] = await Promise.all([sendRequest("/v1/admin/cluster"), fetchVisibleShards()]);
-    renderCluster(status, shards);
-    showError(failure ?? "", "range-error");
+    renderCluster(await sendRequest("/v1/admin/cluster"));
+    refreshDetails();
   } catch (error) {
     if (error.status === 401 || error.status === 403) {
-      showError(error.status === 401 ? error.message : "");
+      showError(...(error.status === 401 ? [error.message] : []));
       setSignedIn(error.status === 403);
       getElement("cluster").hidden = true;
       getElement("results").replaceChildren();
+      getElement("page").replaceChildren();
       getElement("health").replaceChildren(error.status === 403 ? createBadge("warning", "No admin scope") : "");
       return;
     }
@@ -111,6 +126,8 @@ async function pollStatus() {
       setSignedIn(true);
     }
     renderFailure(error);
+  } finally {
+    clearTimeout(delayTimer);
   }
   clearTimeout(pollTimer);
   pollTimer = setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
@@ -118,7 +135,7 @@ async function pollStatus() {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  apiKey = getElement("api-key").value.trim();
+  const apiKey = getElement("api-key").value.trim();
   event.target.reset();
   clearTimeout(pollTimer);
   // fetch refuses such a header with the same error as that of a failed connection.
@@ -128,10 +145,23 @@ getElement("sign-in").addEventListener("submit", (event) => {
     showError(`An API key has only ASCII characters, but this one has ${invalidCharacter} (U+${codePoint}).`);
     return;
   }
+  setApiKey(apiKey);
   pollStatus();
 });
 getElement("sign-out").addEventListener("click", () => location.reload());
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  runSearch(sendRequest);
+  runSearch();
+});
+getElement("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  lookUpPage();
+});
+getElement("busiest-measure").addEventListener("change", () => refreshTopWorkspaces(true));
+getElement("top-workspaces").addEventListener("click", ({ target }) => {
+  if (target.matches("button")) {
+    for (const id of ["range-workspace", "lookup-workspace", "workspace"]) {
+      getElement(id).value = target.textContent;
+    }
+  }
 });

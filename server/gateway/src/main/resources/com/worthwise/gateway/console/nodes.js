@@ -1,5 +1,6 @@
-// The totals and the table of nodes.
+// The totals, and the tables of nodes and zones.
 import {
+  createBadge,
   createElement,
   createStateBadge,
   createTable,
@@ -10,7 +11,11 @@ import {
   hasReport,
   listShards,
   sumField,
+  updateChildren,
 } from "./view.js";
+
+// The share of a disk at which the alert WorthwiseDiskLow fires.
+const HIGH_DISK_SHARE = 0.8;
 
 /** The sum is a lower bound if a shard is unreachable. */
 function formatShardSum(status, store, field) {
@@ -27,7 +32,8 @@ export function renderTotals(status) {
     Chunks: formatShardSum(status, "metadata", "chunk_count"),
     "Embedding backlog": formatShardSum(status, "vector", "pending_count"),
   };
-  getElement("totals").replaceChildren(
+  updateChildren(
+    getElement("totals"),
     ...Object.entries(totals).map(([label, value]) =>
       createElement("div", "card", createElement("dt", "muted", label), createElement("dd", "", value)),
     ),
@@ -47,12 +53,39 @@ export function renderNodes(status) {
       createStateBadge(node.state),
       createElement("span", "", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
       node.address,
+      node.failure_domain,
       status.shards ? replicas.length : "unknown",
       hasReport(node) ? formatBytes(sumField(replicas, "size_bytes")) : "unknown",
-      hasReport(node) ? formatBytes(node.free_disk_bytes) : "unknown",
+      hasReport(node) && node.total_disk_bytes > 0
+        ? createUsage(node.total_disk_bytes - node.free_disk_bytes, node.total_disk_bytes, HIGH_DISK_SHARE)
+        : "unknown",
+      hasReport(node) && node.resident_memory_bytes
+        ? createUsage(node.resident_memory_bytes, node.memory_limit_bytes, 1)
+        : "unknown",
     ];
   });
-  getElement("nodes").replaceChildren(
-    createTable(["Node", "State", "Roles", "Address", "Replicas", "Data", "Free disk"], rows),
+  updateChildren(
+    getElement("nodes"),
+    createTable(["Node", "State", "Roles", "Address", "Zone", "Replicas", "Data", "Disk", "Memory"], rows),
   );
+}
+
+function createUsage(usedBytes, totalBytes, highShare) {
+  const bar = createElement("progress", usedBytes > highShare * totalBytes ? "warning" : "log");
+  bar.value = Math.min(1, usedBytes / totalBytes);
+  return createElement("span", "usage", `${formatBytes(usedBytes)} of ${formatBytes(totalBytes)}`, bar);
+}
+
+export function renderZones(status) {
+  const rows = status.failure_domains.map((zone) => {
+    const nodes = status.nodes.filter((node) => node.failure_domain === zone.name);
+    return [
+      zone.name,
+      `${nodes.filter((node) => node.state === "up").length} / ${nodes.length}`,
+      zone.survives_loss
+        ? createBadge("good", "no outage")
+        : createElement("span", "loss", createBadge("warning", "outage"), ` ${zone.detail}`),
+    ];
+  });
+  updateChildren(getElement("zones"), createTable(["Zone", "Nodes up", "If it is lost"], rows));
 }

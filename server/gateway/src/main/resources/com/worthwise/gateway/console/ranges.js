@@ -1,4 +1,5 @@
 // The map of key ranges, the replicas of the selected range, and the operations.
+import { formatWorkspacePath, sendRequest } from "./api.js";
 import { classifyShard } from "./health.js";
 import {
   createBadge,
@@ -11,12 +12,38 @@ import {
   getElement,
   hasReport,
   STORES,
+  updateChildren,
 } from "./view.js";
 
 // Buttons are updated instead of replaced, so that a refresh keeps the focus and does not interrupt a click.
 const buttonsByKey = new Map();
 let selectedKey = null;
 let latestStatus = null;
+
+/**
+ * Returns the `shards` of the workspace in the filter, if there is one, and describes that workspace. The range of a
+ * workspace that does not exist holds only others, so it gets no shards.
+ */
+export async function fetchWorkspaceRanges() {
+  const workspaceId = getElement("range-workspace").value;
+  let [shards, note, failure] = [undefined, "", ""];
+  try {
+    if (workspaceId !== "") {
+      shards = [];
+      const status = await sendRequest(`/v1/admin/cluster?workspace_id=${encodeURIComponent(workspaceId)}`);
+      shards = status.shards;
+      const workspace = await sendRequest(formatWorkspacePath(workspaceId));
+      note = `Pages: ${formatCount(workspace.document_count)}, chunks: ${formatCount(workspace.chunk_count)}. The sizes of its ranges include other workspaces.`;
+    }
+  } catch (error) {
+    const absence = { 404: "This workspace does not exist.", 410: "This workspace is deleted." }[error.status];
+    [shards, note, failure] = absence ? [[], absence, ""] : [shards, "", error.message];
+  }
+  updateChildren(getElement("range-note"), note);
+  updateChildren(getElement("range-error"), failure);
+  getElement("range-error").hidden = failure === "";
+  return { shards };
+}
 
 /** Shows the shards of `clusterStatus`, or only its `visibleShards`. */
 export function renderRanges(clusterStatus, visibleShards = clusterStatus.shards) {
@@ -46,8 +73,9 @@ export function renderRanges(clusterStatus, visibleShards = clusterStatus.shards
     buttonsByKey.delete(key);
   }
   const selected = status.shards.find((shard) => formatShardKey(shard) === selectedKey);
-  getElement("range-details").replaceChildren(...(selected ? createDetails(selected) : []));
-  getElement("operations").replaceChildren(
+  updateChildren(getElement("range-details"), ...(selected ? createDetails(selected) : []));
+  updateChildren(
+    getElement("operations"),
     ...[...status.operations, ...status.finished_operations].map(createOperation),
   );
 }
@@ -77,7 +105,8 @@ function updateButton(button, shard, operation) {
         : `${formatCount(chunkCount)} chunks`;
   button.className = `range ${shard.store} ${classifyShard(shard)} ${operation ? "changing" : ""}`;
   button.ariaPressed = String(formatShardKey(shard) === selectedKey);
-  button.replaceChildren(
+  updateChildren(
+    button,
     createElement("span", "", createElement("b", "", `#${shard.shard_id}`), ` epoch ${shard.epoch}`),
     createElement("small", "", operation ? `${operation.kind} ${formatProgress(operation)}` : size),
   );

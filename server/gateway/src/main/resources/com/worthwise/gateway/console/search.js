@@ -1,10 +1,11 @@
 // The search box.
+import { formatWorkspacePath, sendRequest } from "./api.js";
 import { createBadge, createElement, getElement } from "./view.js";
 
 let latestSearchId = 0;
 
-/** Runs the search that the form describes, through `sendRequest(path, body)`, unless a later one overtakes it. */
-export async function runSearch(sendRequest) {
+/** Runs the search that the form describes, unless a later one overtakes it. */
+export async function runSearch() {
   const searchId = ++latestSearchId;
   const results = getElement("results");
   results.replaceChildren(createElement("p", "muted", "Searching…"));
@@ -16,12 +17,17 @@ export async function runSearch(sendRequest) {
       query: getElement("query").value,
       mode: getElement("mode").value,
       principals: parsePrincipals(getElement("principals").value),
+      explain_document_id: getElement("explained-id").value || undefined,
     });
     const response = await sendRequest(
       `${workspacePath}/search`,
       appendFilter(body, getElement("filter").value.trim()),
     );
-    elements = [createSummary(response, performance.now() - startMillis), ...response.hits.map(createHit)];
+    elements = [
+      createSummary(response, performance.now() - startMillis),
+      createExplanation(response),
+      ...response.hits.map(createHit),
+    ];
     if (response.hits.length === 0) {
       // A search treats a workspace that was never written as empty, and this request fails for it.
       await sendRequest(workspacePath);
@@ -32,14 +38,6 @@ export async function runSearch(sendRequest) {
   if (searchId === latestSearchId) {
     results.replaceChildren(...elements);
   }
-}
-
-function formatWorkspacePath(workspaceId) {
-  // The browser would resolve such a path segment, even if it is percent-encoded.
-  if (workspaceId === "." || workspaceId === "..") {
-    throw new Error(`A workspace ID cannot be "${workspaceId}".`);
-  }
-  return `/v1/workspaces/${encodeURIComponent(workspaceId)}`;
 }
 
 /** Accepts principals that are separated by commas, or a JSON array, whose strings may contain commas. */
@@ -85,6 +83,17 @@ function createSummary({ hits, freshness, partial }, durationMillis) {
       `searchable version ${freshness.searchable_version}, committed version ${freshness.committed_version}`,
     ),
   );
+}
+
+function createExplanation({ explanation }) {
+  return explanation
+    ? createElement(
+        "p",
+        "explanation",
+        createBadge(explanation.reason === "returned" ? "good" : "warning", explanation.reason),
+        ` ${explanation.detail}`,
+      )
+    : "";
 }
 
 function createHit(hit) {

@@ -1,5 +1,5 @@
 // What the clients of the cluster experience, summed over the gateways that are up.
-import { sumField } from "./view.js";
+import { findMaximum, sumField } from "./view.js";
 
 export function sumTraffic(status, field) {
   return sumField(
@@ -8,23 +8,31 @@ export function sumTraffic(status, field) {
   );
 }
 
-/** Returns the `quantile` (0 to 1) of search latency in ms, interpolated within its bucket, or null without searches. */
+/**
+ * Returns the `quantile` (0 to 1) of search latency in ms, or null without searches. It is interpolated within its bucket,
+ * which ends at the slowest search at the latest.
+ */
 export function estimateSearchLatency(status, quantile) {
-  const targetRate = quantile * sumTraffic(status, "searches_per_second");
+  const gateways = status.nodes.map((node) => node.traffic).filter((traffic) => traffic.searches_per_second > 0);
+  const targetRate = quantile * sumField(gateways, "searches_per_second");
   if (targetRate === 0) {
     return null;
   }
-  const bucketsByBound = Map.groupBy(
-    status.nodes.flatMap((node) => node.traffic.search_latency_buckets),
-    (bucket) => bucket.max_ms,
-  );
+  const slowestMillis = findMaximum(gateways, "slowest_search_ms");
+  const bounds = new Set(gateways.flatMap((traffic) => traffic.search_latency_buckets.map((bucket) => bucket.max_ms)));
   let lower = { millis: 0, rate: 0 };
-  for (const [millis, buckets] of bucketsByBound) {
-    const rate = sumField(buckets, "searches_per_second");
+  for (const bound of [...bounds].sort((left, right) => left - right)) {
+    // A gateway omits a bucket that has the rate of the previous one.
+    const rate = gateways.reduce(
+      (sum, traffic) =>
+        sum + (traffic.search_latency_buckets.findLast((bucket) => bucket.max_ms <= bound)?.searches_per_second ?? 0),
+      0,
+    );
     if (rate >= targetRate) {
-      return lower.millis + ((millis - lower.millis) * (targetRate - lower.rate)) / (rate - lower.rate);
+      const upperMillis = Math.min(bound, slowestMillis);
+      return lower.millis + ((upperMillis - lower.millis) * (targetRate - lower.rate)) / (rate - lower.rate);
     }
-    lower = { millis, rate };
+    lower = { millis: bound, rate };
   }
-  return lower.millis;
+  return slowestMillis;
 }

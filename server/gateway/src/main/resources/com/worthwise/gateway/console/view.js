@@ -16,6 +16,49 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
+/**
+ * Makes the children of `parent` equal to `children`, and keeps every node that already fits. Replacing them would drop
+ * the focus and the selected text. Event listeners are not copied, so they belong on `parent`.
+ */
+export function updateChildren(parent, ...children) {
+  const nodes = [...createElement("div", "", ...children).childNodes];
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) {
+      parent.append(node);
+    } else if (current.nodeName !== node.nodeName) {
+      current.replaceWith(node);
+    } else if (node.nodeType === Node.TEXT_NODE && current.data !== node.data) {
+      current.data = node.data;
+    } else if (!current.isEqualNode(node)) {
+      updateAttributes(current, node);
+      updateChildren(current, ...node.childNodes);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) {
+    parent.lastChild.remove();
+  }
+}
+
+function updateAttributes(element, source) {
+  for (const name of element.getAttributeNames().filter((name) => !source.hasAttribute(name))) {
+    element.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) {
+    element.setAttribute(name, value);
+  }
+}
+
+/** Returns a description list of the `valuesByLabel` that are not undefined. */
+export function createFacts(valuesByLabel) {
+  const entries = Object.entries(valuesByLabel).filter(([, value]) => value !== undefined);
+  return createElement(
+    "dl",
+    "facts",
+    ...entries.flatMap(([label, value]) => [createElement("dt", "muted", label), createElement("dd", "", value)]),
+  );
+}
+
 export function createTable(headings, rows) {
   const createRow = (tagName, cells) =>
     createElement("tr", "", ...cells.map((cell) => createElement(tagName, "", cell)));
@@ -35,6 +78,14 @@ export function createStateBadge(state) {
 
 export function formatCount(count) {
   return COMPACT_FORMAT.format(count);
+}
+
+export function formatDuration(millis) {
+  if (millis < 1000) {
+    return `${millis} ms`;
+  }
+  const [value, unit] = millis < 600_000 ? [millis / 1000, "s"] : [millis / 60_000, "min"];
+  return `${Math.floor(value)} ${unit}`;
 }
 
 export function formatBytes(byteCount) {

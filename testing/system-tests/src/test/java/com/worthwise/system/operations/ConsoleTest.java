@@ -1,5 +1,7 @@
 package com.worthwise.system.operations;
 
+import org.junit.jupiter.api.io.TempDir;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -51,7 +53,7 @@ final class ConsoleTest {
     private static String consoleUrl;
 
     @BeforeAll
-    static void startClusterAndBrowser() {
+    static void startClusterAndBrowser(@TempDir Path backupDirectory) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findExecutable("chromium"))
                 .addArguments(
@@ -76,7 +78,7 @@ final class ConsoleTest {
                         .build(),
                 options);
         temporary = TemporaryCluster.startCluster(
-                ClusterSpec.parseNodes("all=3").withSetting("backlog.max_chunks_per_workspace", "12"));
+                ClusterSpec.parseNodes("all=3").withSetting("backlog.max_chunks_per_workspace", "12").withSetting("backup.url", backupDirectory.toUri().toString()));
         cluster = temporary.getCluster();
         client = cluster.createClient();
         consoleUrl = cluster.readClusterFile().gateways().getFirst() + "/console";
@@ -238,7 +240,7 @@ final class ConsoleTest {
         cluster.pauseNode(LocalCluster.EMBEDDER_NAME);
         try {
             client.putDocument("hanging", "page", DocumentWrite.ofText("waits for the embedder"));
-            waitForText("#health", text -> text.equals("Embedder failing"));
+            waitForText("#health", text -> text.matches("Embedder failingLag \\d+ s"));
         } finally {
             cluster.resumeNode(LocalCluster.EMBEDDER_NAME);
         }
@@ -446,6 +448,152 @@ final class ConsoleTest {
     }
 
     @Test
+    void looksUpEachStateOfAPage() throws IOException, InterruptedException {
+        DocumentWrite page = DocumentWrite.ofText("quarterly figures")
+                .withReaders(List.of("group:hr", "<b>ann</b>"))
+                .withAttributes(Map.of("id", 1234567890123456789L));
+        long version = putSearchable("lookup", "a/live", page);
+        long deletedVersion = client.deleteDocument("lookup", "removed").version();
+        signInAsAdministrator();
+
+        submitLookup("lookup", "a/live");
+        waitForText("#page", text -> text.endsWith("all embedded"));
+        assertThat(readText("#page")).isEqualTo("StateLiveVersion" + version + "Readersgroup:hr<b>ann</b>Attributes{\"id\":1234567890123456789}Chunks1 all embedded");
+        submitLookup("lookup", "removed");
+        waitForText("#page", text -> text.startsWith("StateDeleted") && text.endsWith("version" + deletedVersion));
+        submitLookup("lookup", "mistyped");
+        waitForText("#page", text -> text.equals("StateAbsentCausethe document does not exist"));
+        submitLookup("mistyped", "a/live");
+        waitForText("#page", text -> text.equals("StateAbsentCausethe workspace does not exist"));
+        findElement("#explained-id").sendKeys("a/live");
+        submitSearch("lookup", "figures");
+        waitForText(".explanation", text -> text.startsWith("readers none of principals"));
+
+        try (FakeEmbedderControl embedder = new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
+            embedder.updateConfig("{\"documents\": {\"failing_text\": \"refusedword\"}}");
+            putSearchable("lookup", "refused", DocumentWrite.ofText("refusedword"));
+            submitLookup("lookup", "refused");
+            waitForText("#page", text -> text.endsWith("Chunks1 1 rejected"));
+            client.deleteDocument("lookup", "refused");
+            embedder.setDocumentRate(0);
+            try {
+                client.putDocument("lookup", "waiting", DocumentWrite.ofText("waits for the embedder"));
+                waitForText("#health", text -> text.matches(".*Lag \\d+ s"));
+                submitLookup("lookup", "waiting");
+                waitForText("#page", text -> text.endsWith("Chunks1 1 pending"));
+            } finally {
+                embedder.setDocumentRate(null);
+            }
+        }
+    }
+
+    @Test
+    void showsWorkspacesResourcesZonesAndTheBackup() {
+        String paragraphs = IntStream.range(0, 40).mapToObj(index -> ("word" + index + " ").repeat(130)).collect(Collectors.joining("\n\n"));
+        putSearchable("<i>largest</i>", "page", DocumentWrite.ofText(paragraphs));
+        for (int count = 0; count < 100; count++) {
+            client.searchWorkspace("busiest", SearchRequest.ofQuery("any"));
+        }
+        signInAsAdministrator();
+
+        waitForText("#largest", text -> text.startsWith("WorkspaceChunks<i>largest</i>40"));
+        waitForText("#busiest", text -> text.startsWith("WorkspaceSearches/sbusiest"));
+        findElement("#busiest-measure").sendKeys("writes");
+        waitForText("#busiest", text -> text.startsWith("WorkspaceWrites/s"));
+        findElement("#largest button").click();
+        waitForText("#range-note", text -> text.startsWith("Pages: 1, chunks: 40."));
+        assertThat(browser.findElements(By.cssSelector("#nodes .usage")))
+                .hasSize(6)
+                .allMatch(usage -> usage.getText().matches("[1-9][\\d.]* [MGT]iB of [1-9][\\d.]* [MGT]iB"));
+        waitForText("#zones", text -> text.contains("node-11 / 1no outage"));
+        waitForText("#backup", text -> text.matches("StaterunningLocationfile:.*Restorable2.*Z to 2.*ZLag.*Size.*"));
+        assertNoBrowserErrors();
+    }
+
+    @Test
+    void namesAFailingBackupAndAFullDisk() {
+        signInAsAdministrator();
+        Object text = browser.executeAsyncScript("""
+                const [key, done] = arguments;
+                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
+                status.nodes[0].free_disk_bytes = 1000;
+                (await import("/console/health.js")).renderHealth(status, { state: "failing" });
+                done(document.getElementById("health").textContent);
+                """, cluster.readClusterFile().readApiKey());
+        assertThat(text).asString().endsWith("Disk nearly fullBackup failing");
+    }
+
+    @Test
+    void showsNoRangeForAWorkspaceThatDoesNotExist() {
+        signInAsAdministrator();
+
+        findElement("#range-workspace").sendKeys("never-written");
+
+        waitForText("#range-note", text -> text.equals("This workspace does not exist."));
+        assertThat(readText("#ranges")).doesNotContain("#");
+    }
+
+    @Test
+    void withdrawsTheStatusBeforeTheRequestToAHungGatewayFails() {
+        signInAsAdministrator();
+        cluster.pauseNode("node-1");
+        try {
+            waitForText("#health", text -> text.equals("No status"));
+            assertThat(readText("#error")).isEmpty();
+        } finally {
+            cluster.resumeNode("node-1");
+        }
+        waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    @Test
+    void explainsAControllerWithoutMajority() {
+        signInAsAdministrator();
+        List.of("node-2", "node-3").forEach(cluster::pauseNode);
+        try {
+            waitForText("#error", text -> !text.isEmpty());
+            assertThat(readText("#error")).startsWith("The controller has no leader").doesNotContain("127.0.0.1");
+        } finally {
+            List.of("node-2", "node-3").forEach(cluster::resumeNode);
+        }
+        waitForText("#health", text -> text.equals("Healthy"));
+    }
+
+    @Test
+    void estimatesNoLatencyAboveTheSlowestSearch() {
+        Object percentiles = browser.executeAsyncScript("""
+                const createNode = (slowest_search_ms, ...buckets) => ({ traffic: { slowest_search_ms, searches_per_second: 1,
+                  search_latency_buckets: buckets.map(([max_ms, searches_per_second]) => ({ max_ms, searches_per_second })) } });
+                const status = { nodes: [createNode(567, [500, 0], [1000, 1]), createNode(9, [8, 0], [10, 1])] };
+                const { estimateSearchLatency } = await import("/console/traffic.js");
+                arguments[0]([0.25, 0.99].map((quantile) => Math.round(estimateSearchLatency(status, quantile))));
+                """);
+        assertThat(percentiles).isEqualTo(List.of(9L, 566L));
+    }
+
+    @Test
+    void refreshKeepsTheSelectionAndTheFocus() {
+        putSearchable("focus", "page", DocumentWrite.ofText("quarterly figures"));
+        signInAsAdministrator();
+        waitForText("#largest button", text -> !text.isEmpty());
+        browser.executeScript("""
+                window.focusedButton = document.querySelector("#largest button");
+                focusedButton.focus();
+                getSelection().selectAllChildren(document.querySelector("#nodes tr:last-child td:nth-child(4)"));
+                """);
+        String address = readText("#nodes tr:last-child td:nth-child(4)");
+
+        // The list of workspaces is refreshed with every fifth status.
+        for (int count = 0; count < 7; count++) {
+            String sampleTime = readText("#lag-plot .u-series");
+            waitForText("#lag-plot .u-series", text -> !text.equals(sampleTime));
+        }
+
+        assertThat(browser.executeScript("return [getSelection().toString(), document.activeElement === focusedButton]"))
+                .isEqualTo(List.of(address, true));
+    }
+
+    @Test
     void servesOnlyItsOwnFiles() {
         for (String path : List.of("/index.html", "/../openapi.json", "/ConsoleFiles.class", "x")) {
             assertThat(NodeHttp.fetchUrl(consoleUrl + path).statusCode())
@@ -478,11 +626,18 @@ final class ConsoleTest {
         findElement("#query").sendKeys(query, Keys.ENTER);
     }
 
+    private static void submitLookup(String workspaceId, String documentId) {
+        findElement("#lookup-workspace").clear();
+        findElement("#lookup-workspace").sendKeys(workspaceId);
+        findElement("#lookup-id").clear();
+        findElement("#lookup-id").sendKeys(documentId, Keys.ENTER);
+    }
+
     private static WebElement findElement(String selector) {
         return browser.findElement(By.cssSelector(selector));
     }
 
-    /** Finds and reads the element in one step, because each poll replaces elements. */
+    /** Finds and reads the element in one step, because a poll can replace elements. */
     private static String readText(String selector) {
         return (String)
                 browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);

@@ -1,5 +1,7 @@
 package com.worthwise.system.operations;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
@@ -23,12 +25,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Holds the alert rules and the manual against the metrics of a real node. */
+/** Holds the alert rules, the dashboard and the manual against the metrics of a real node. */
 @Timeout(600)
 final class MonitoringTest {
     private static final Path RULES_FILE = Path.of("../../deploy/alerts.yml");
+    private static final Path DASHBOARD_FILE = Path.of("../../deploy/grafana-dashboard.json");
     private static final Path MANUAL_FILE = Path.of("../../docs/operations.md");
-    private static final Pattern SELECTOR = Pattern.compile("(worthwise_\\w+)(?:\\{([^}]*)})?");
+    private static final Pattern SELECTOR = Pattern.compile("((?:worthwise|process)_\\w+)(?:\\{([^}]*)})?");
     private static final Pattern LABEL_MATCHER = Pattern.compile("(\\w+)(?:=~?|!=)\"([^\"]*)\"");
 
     private static TemporaryCluster temporary;
@@ -48,11 +51,21 @@ final class MonitoringTest {
 
     @Test
     void everyNamedMetricAndLabelValueExists() throws IOException {
+        checkSelectors(Files.readString(RULES_FILE) + Files.readString(MANUAL_FILE), 30);
+    }
+
+    @Test
+    void everyMetricOfTheDashboardExists() throws IOException {
+        List<String> expressions = new ObjectMapper().readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr");
+
+        // Prometheus adds the label job.
+        checkSelectors(String.join("\n", expressions).replace("job=\"$job\"", ""), 20);
+    }
+
+    private static void checkSelectors(String text, int minSelectorCount) {
         List<String> samples = scrapeSamples();
-        List<MatchResult> selectors = SELECTOR.matcher(Files.readString(RULES_FILE) + Files.readString(MANUAL_FILE))
-                .results()
-                .toList();
-        assertThat(selectors).hasSizeGreaterThan(30);
+        List<MatchResult> selectors = SELECTOR.matcher(text).results().toList();
+        assertThat(selectors).hasSizeGreaterThan(minSelectorCount);
         for (MatchResult selector : selectors) {
             List<String> series = selectSeries(samples, selector.group(1));
             assertThat(series).as(selector.group()).isNotEmpty();
