@@ -116,6 +116,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Signs, acronyms, variants and encoded data](keyword-analysis.md)
 - [Scans or postings for keyword search](keyword-postings.md)
 - [Term runs, their search, and estimated vector scores](term-runs.md)
+- [Filter expressions, contexts and explanations](filter-expressions.md)
 - [Postings for every workspace](postings-storage.md)
 - [Fusing vector and keyword rankings](hybrid-fusion.md)
 

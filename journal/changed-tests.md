@@ -281,3 +281,8 @@ Its load and final checks moved into a method that the rolling upgrade shares. T
 ## `SearchTest.refusedWorkspaceIsLoadedOnceItFits*`
 
 Its budget must hold one of two indexes. At 6 MiB it was below the second one's estimated size, 6.2 to 6.4 MiB, which depends on a sample and on the timing of flushes. At 7 MiB it still refuses the second beside the first. The assertions are unchanged.
+
+## `AccessTermsTest`, `ConsoleTest.reportsAnEmbedderThatHangsWithOneChunkWaiting`
+
+The first follows the change from lists of clauses to a `TermQuery`, and its random filters gained groups, prefixes and existence. The second expected only "Embedder failing" in
+the header, which now names the lag too.

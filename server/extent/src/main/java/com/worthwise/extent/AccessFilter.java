@@ -1,13 +1,11 @@
 package com.worthwise.extent;
 
-import com.google.protobuf.UnsafeByteOperations;
-
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.DocumentMatcher;
@@ -18,10 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the filter of one search against encoded {@link DocumentAccess} values, most of which are equal. For one thread at a time. */
@@ -46,10 +41,11 @@ public final class AccessFilter {
     public AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
         principalHashes = LongOpenHashSet.toSetWithExpectedSize(
-                filter.getPrincipalsList().stream()
-                        .mapToLong(AccessFilter::hashString),
+                filter.getPrincipalsList().stream().mapToLong(AccessFilter::hashString),
                 4 * filter.getPrincipalsCount());
-        attributeNameHashes = matcher.hasConditions() ? LongOpenHashSet.toSet(matcher.streamAttributeNames().mapToLong(AccessFilter::hashString)) : null;
+        attributeNameHashes = matcher.hasConditions()
+                ? LongOpenHashSet.toSet(matcher.streamAttributeNames().mapToLong(AccessFilter::hashString))
+                : null;
         documentHashes = filter.hasDocuments()
                 ? new LongOpenHashSet(filter.getDocuments().getHashesList())
                 : null;
@@ -107,7 +103,9 @@ public final class AccessFilter {
 
     /** {@code input} is at the start of an attribute, whose first field is its name unless that is empty. */
     private long readNameHash(CodedInputStream input) throws IOException {
-        int length = WireFormat.getTagFieldNumber(input.readTag()) == Attribute.NAME_FIELD_NUMBER ? input.readRawVarint32() : 0;
+        int length = WireFormat.getTagFieldNumber(input.readTag()) == Attribute.NAME_FIELD_NUMBER
+                ? input.readRawVarint32()
+                : 0;
         int offset = input.getTotalBytesRead();
         input.skipRawBytes(length);
         return HASHER.hashBytesToLong(buffer, offset, length);

@@ -1,6 +1,5 @@
 package com.worthwise.node;
 
-
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.objects.ObjectStores;
 import com.worthwise.control.SeedHistory;
@@ -105,7 +104,8 @@ public final class NodeProcess {
                 secret.deriveAdministratorKey(settings),
                 url -> ObjectStores.openStore(url, BackupSettings.readSettings(settings)));
         ProcessMetrics.registerMeters(environment, disk, node);
-        node.addHeartbeatParticipant(new TrafficReporter(environment.getMeterRegistry(), environment.getClock(), MemoryPlan.resolveTotalBytes(settings)));
+        node.addHeartbeatParticipant(new TrafficReporter(
+                environment.getMeterRegistry(), environment.getClock(), MemoryPlan.resolveTotalBytes(settings)));
         disk.registerMeters(environment.getMeterRegistry());
         DiskIoMetrics.registerMeters(environment.getMeterRegistry(), options.dataDirectory());
         StartSaturation saturation =

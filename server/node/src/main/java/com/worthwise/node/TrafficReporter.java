@@ -1,12 +1,11 @@
 package com.worthwise.node;
 
-import com.worthwise.runtime.ProcessResources;
-
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.ProcessResources;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -107,7 +106,8 @@ final class TrafficReporter implements ControllerLink.Participant {
     }
 
     /** The buckets are cumulative. It adds only those at which the count rises, and their predecessors as lower bounds. */
-    private static void addLatencyBuckets(CountAtBucket[] latest, CountAtBucket[] oldest, double windowSeconds, NodeTraffic.Builder traffic) {
+    private static void addLatencyBuckets(
+            CountAtBucket[] latest, CountAtBucket[] oldest, double windowSeconds, NodeTraffic.Builder traffic) {
         double previousCount = 0;
         for (int index = 0; index < latest.length; index++) {
             int nextIndex = Math.min(index + 1, latest.length - 1);

@@ -1,7 +1,5 @@
 package com.worthwise.protocol;
 
-import java.util.stream.Stream;
-
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
@@ -16,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a search may see a document. The vector scan and the metadata store's final check both use it. */

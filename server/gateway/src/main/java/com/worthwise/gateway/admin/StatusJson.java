@@ -90,8 +90,10 @@ final class StatusJson {
         json.writeNumberField("free_disk_bytes", status.getFreeDiskBytes());
         json.writeNumberField("total_disk_bytes", status.getTotalDiskBytes());
         NodeTraffic traffic = status.getTraffic();
-        JsonOutput.writeOptionalField(json, "resident_memory_bytes", traffic.getResidentMemoryBytes() > 0, traffic.getResidentMemoryBytes());
-        JsonOutput.writeOptionalField(json, "memory_limit_bytes", traffic.getMemoryLimitBytes() > 0, traffic.getMemoryLimitBytes());
+        JsonOutput.writeOptionalField(
+                json, "resident_memory_bytes", traffic.getResidentMemoryBytes() > 0, traffic.getResidentMemoryBytes());
+        JsonOutput.writeOptionalField(
+                json, "memory_limit_bytes", traffic.getMemoryLimitBytes() > 0, traffic.getMemoryLimitBytes());
         JsonOutput.writeStringsField(json, "quarantined_replicas", status.getQuarantinedReplicasList());
         String modelMismatch = traffic.getModelMismatch();
         if (!modelMismatch.isEmpty()) {

@@ -23,7 +23,8 @@ public final class GatewayMetrics {
 
     /** Percentiles are interpolated within a bucket, so up to 5 s these steps keep the error of a search's below a third. */
     private static final Duration[] SEARCH_BUCKETS = IntStream.of(
-                    1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 200, 250, 300, 400, 500, 600, 800, 1000, 1200, 1500, 2000, 2500, 3000, 4000, 5000, 10_000, 60_000)
+                    1, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 25, 30, 40, 50, 60, 80, 100, 120, 150, 200, 250, 300, 400, 500,
+                    600, 800, 1000, 1200, 1500, 2000, 2500, 3000, 4000, 5000, 10_000, 60_000)
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
@@ -83,7 +84,12 @@ public final class GatewayMetrics {
     }
 
     public Timer createRequestTimer(String endpoint) {
-        return createTimer("requests", "Time from receiving a request to its response", endpoint.equals("search") ? SEARCH_BUCKETS : DURATION_BUCKETS, "endpoint", endpoint);
+        return createTimer(
+                "requests",
+                "Time from receiving a request to its response",
+                endpoint.equals("search") ? SEARCH_BUCKETS : DURATION_BUCKETS,
+                "endpoint",
+                endpoint);
     }
 
     public void registerInFlightGauges(String pool, Supplier<Number> requestCount, Supplier<Number> bodyBytes) {

@@ -95,7 +95,9 @@ final class ChunkSelector {
     BitSet selectAllChunks(PostingsSource source, BooleanSupplier mustStop) {
         BitSet selected = new BitSet();
         BitSet pageIndexes = listSearchedPages(source);
-        for (int start = pageIndexes.nextSetBit(0), end; start >= 0 && !mustStop.getAsBoolean(); start = pageIndexes.nextSetBit(end)) {
+        for (int start = pageIndexes.nextSetBit(0), end;
+                start >= 0 && !mustStop.getAsBoolean();
+                start = pageIndexes.nextSetBit(end)) {
             end = Math.min(pageIndexes.nextClearBit(start), start + MAX_BATCH_PAGE_COUNT);
             while (end > start + 1
                     && (source.getUnreadBytes(start, end - 1) > MAX_BATCH_BYTES

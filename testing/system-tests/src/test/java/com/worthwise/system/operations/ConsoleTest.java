@@ -1,7 +1,5 @@
 package com.worthwise.system.operations;
 
-import org.junit.jupiter.api.io.TempDir;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -33,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -77,8 +76,9 @@ final class ConsoleTest {
                         .usingDriverExecutable(findExecutable("chromedriver"))
                         .build(),
                 options);
-        temporary = TemporaryCluster.startCluster(
-                ClusterSpec.parseNodes("all=3").withSetting("backlog.max_chunks_per_workspace", "12").withSetting("backup.url", backupDirectory.toUri().toString()));
+        temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
+                .withSetting("backlog.max_chunks_per_workspace", "12")
+                .withSetting("backup.url", backupDirectory.toUri().toString()));
         cluster = temporary.getCluster();
         client = cluster.createClient();
         consoleUrl = cluster.readClusterFile().gateways().getFirst() + "/console";
@@ -458,7 +458,9 @@ final class ConsoleTest {
 
         submitLookup("lookup", "a/live");
         waitForText("#page", text -> text.endsWith("all embedded"));
-        assertThat(readText("#page")).isEqualTo("StateLiveVersion" + version + "Readersgroup:hr<b>ann</b>Attributes{\"id\":1234567890123456789}Chunks1 all embedded");
+        assertThat(readText("#page"))
+                .isEqualTo("StateLiveVersion" + version
+                        + "Readersgroup:hr<b>ann</b>Attributes{\"id\":1234567890123456789}Chunks1 all embedded");
         submitLookup("lookup", "removed");
         waitForText("#page", text -> text.startsWith("StateDeleted") && text.endsWith("version" + deletedVersion));
         submitLookup("lookup", "mistyped");
@@ -469,7 +471,8 @@ final class ConsoleTest {
         submitSearch("lookup", "figures");
         waitForText(".explanation", text -> text.startsWith("readers none of principals"));
 
-        try (FakeEmbedderControl embedder = new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
+        try (FakeEmbedderControl embedder =
+                new FakeEmbedderControl(cluster.readClusterFile().embedder())) {
             embedder.updateConfig("{\"documents\": {\"failing_text\": \"refusedword\"}}");
             putSearchable("lookup", "refused", DocumentWrite.ofText("refusedword"));
             submitLookup("lookup", "refused");
@@ -489,7 +492,9 @@ final class ConsoleTest {
 
     @Test
     void showsWorkspacesResourcesZonesAndTheBackup() {
-        String paragraphs = IntStream.range(0, 40).mapToObj(index -> ("word" + index + " ").repeat(130)).collect(Collectors.joining("\n\n"));
+        String paragraphs = IntStream.range(0, 40)
+                .mapToObj(index -> ("word" + index + " ").repeat(130))
+                .collect(Collectors.joining("\n\n"));
         putSearchable("<i>largest</i>", "page", DocumentWrite.ofText(paragraphs));
         for (int count = 0; count < 100; count++) {
             client.searchWorkspace("busiest", SearchRequest.ofQuery("any"));
@@ -552,7 +557,9 @@ final class ConsoleTest {
         List.of("node-2", "node-3").forEach(cluster::pauseNode);
         try {
             waitForText("#error", text -> !text.isEmpty());
-            assertThat(readText("#error")).startsWith("The controller has no leader").doesNotContain("127.0.0.1");
+            assertThat(readText("#error"))
+                    .startsWith("The controller has no leader")
+                    .doesNotContain("127.0.0.1");
         } finally {
             List.of("node-2", "node-3").forEach(cluster::resumeNode);
         }
@@ -589,7 +596,8 @@ final class ConsoleTest {
             waitForText("#lag-plot .u-series", text -> !text.equals(sampleTime));
         }
 
-        assertThat(browser.executeScript("return [getSelection().toString(), document.activeElement === focusedButton]"))
+        assertThat(browser.executeScript(
+                        "return [getSelection().toString(), document.activeElement === focusedButton]"))
                 .isEqualTo(List.of(address, true));
     }
 

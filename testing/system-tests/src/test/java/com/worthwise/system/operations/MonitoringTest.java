@@ -1,9 +1,8 @@
 package com.worthwise.system.operations;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
@@ -56,7 +55,8 @@ final class MonitoringTest {
 
     @Test
     void everyMetricOfTheDashboardExists() throws IOException {
-        List<String> expressions = new ObjectMapper().readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr");
+        List<String> expressions =
+                new ObjectMapper().readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr");
 
         // Prometheus adds the label job.
         checkSelectors(String.join("\n", expressions).replace("job=\"$job\"", ""), 20);
