@@ -84,6 +84,15 @@ public final class RuntimeSettings {
             "0",
             "Memory outside the Java heap for the memtables and caches of all replicas on the node. 0: derived from `node.memory`.");
 
+    /**
+     * It saves about 90 bytes of disk for a chunk, and is off because it costs about 45 µs of CPU for an edit. Turn it on where
+     * short chunks and small vectors make rows a large part of the disk. See journal/storage-compact-rows.md.
+     */
+    public static final Setting<Boolean> COMPRESS_ALL_ROWS = Setting.ofBoolean(
+            "storage.compress_all_rows",
+            false,
+            "Also compress the rows that requests read, as they are compacted. It trades CPU for disk space.");
+
     public static final List<Setting<?>> ALL = List.of(
             CLUSTER_NAME,
             SECRET_FILE,
@@ -99,7 +108,8 @@ public final class RuntimeSettings {
             SEARCH_THREAD_COUNT,
             SEARCH_POLL_INTERVAL,
             NODE_MEMORY,
-            STORAGE_MEMORY);
+            STORAGE_MEMORY,
+ COMPRESS_ALL_ROWS);
 
     private RuntimeSettings() {}
 }

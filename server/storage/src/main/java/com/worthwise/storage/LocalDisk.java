@@ -9,8 +9,8 @@ import java.nio.file.Path;
 
 /** The storage engine on a directory of the local file system, with RocksDB as its row store. */
 public final class LocalDisk extends StorageEngine {
-    /** Of the row cache and the cache of derived values together. */
-    private static final double ROW_CACHE_SHARE = 0.15;
+    /** Of the caches of rows, blob references and derived values together. */
+    private static final double ROW_CACHE_SHARE = 0.25;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long WRITE_BACK_BYTES = 4 << 20;
@@ -25,13 +25,18 @@ public final class LocalDisk extends StorageEngine {
 
     /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
     public LocalDisk(Path root, long memoryBytes) {
-        this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes));
+        this(root, memoryBytes, false);
     }
 
-    private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes) {
+    /** {@code compressesAllRows} is the setting {@code storage.compress_all_rows}. */
+    public LocalDisk(Path root, long memoryBytes, boolean compressesAllRows) {
+ this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes), compressesAllRows);
+    }
+
+    private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes, boolean compressesAllRows) {
         super(
                 volume,
-                new RocksRowStore(volume, ThreadTaskRunner.INSTANCE, memoryBytes - rowCacheBytes),
+                new RocksRowStore(volume, ThreadTaskRunner.INSTANCE, memoryBytes - rowCacheBytes, compressesAllRows),
                 ThreadTaskRunner.INSTANCE,
                 new RowMemory(
                         rowCacheBytes,

@@ -1,5 +1,7 @@
 package com.worthwise.storage;
 
+import java.util.Random;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +51,10 @@ class DatabaseErasureTest {
         database = disk.openDatabase("db", TABLES);
         for (int index = 0; index < ROW_COUNT; index++) {
             byte[] key = toBytes("kept-" + index);
-            writeToAllTables((batch, table) -> batch.put(table, key, new byte[2000]));
+            // RocksDB stores a block that it cannot compress as it is, so the search of the files sees every row.
+            byte[] value = new byte[2000];
+            new Random(index).nextBytes(value);
+            writeToAllTables((batch, table) -> batch.put(table, key, value));
         }
         for (String key : List.of("a-" + MARKER, "replaced", "z-" + MARKER)) {
             writeToAllTables((batch, table) -> batch.put(table, toBytes(key), toBytes(MARKER)));

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * {@code stateLock} makes a batch visible to reads by key atomically; the delegate is read and drained into without it.
  */
 public final class CachingDatabase implements Database {
+    private static final int LOAD_STEP_ROW_COUNT = 512;
+
     private final Database delegate;
     private final List<Table> tables;
     private final Executor executor;
@@ -41,11 +43,15 @@ public final class CachingDatabase implements Database {
     private WriteBuffer drainingBuffer;
 
     private long writeCount;
+
+    /** Grows whenever rows can have reached the delegate. */
+    private long delegateChangeCount;
+
     private volatile boolean closed;
 
     private static final class TableState {
         final int index;
-        final @Nullable RowCache cache;
+        final @Nullable TableCache cache;
         /** True if the block cache serves the table better, because a block also holds the rows of later reads. */
         final boolean readsNeighbors;
 
@@ -54,11 +60,11 @@ public final class CachingDatabase implements Database {
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
             readsNeighbors = table.layout() != Table.Layout.SMALL_VALUES;
-            cache = table.layout() == Table.Layout.SMALL_VALUES
-                            || table.layout() == Table.Layout.CLUSTERED_VALUES
-                            || table.layout() == Table.Layout.LARGE_VALUES
-                    ? memory.getRowCache()
-                    : null;
+            cache = switch (table.layout()) {
+case SMALL_VALUES, CLUSTERED_VALUES -> memory.getRowCache();
+case LARGE_VALUES -> memory.getReferenceCache();
+case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES, SCANNED_VALUES, QUEUE -> null;
+};
             namespace = memory.createNamespace();
         }
     }
@@ -75,6 +81,9 @@ public final class CachingDatabase implements Database {
         activeBuffer = new WriteBuffer(memory.blockPool);
         drainingBuffer = new WriteBuffer(memory.blockPool);
         budgetedBuffer = memory.writeBackBudget.addBuffer(this::drainBuffer);
+        tables.stream()
+                .filter(table -> table.layout() == Table.Layout.LARGE_VALUES)
+                .forEach(table -> executor.execute(() -> loadReferences(table)));
     }
 
     @Override
@@ -130,6 +139,7 @@ public final class CachingDatabase implements Database {
         try {
             writeCount++;
             if (!buffered) {
+                delegateChangeCount++;
                 delegate.write(batch);
             }
             applyMutations(batch, rowKeys, buffered);
@@ -230,6 +240,53 @@ public final class CachingDatabase implements Database {
         }
     }
 
+    /** Copies the rows of {@code table} to the reference cache, until that is nearly full. */
+    private void loadReferences(Table table) {
+        try {
+            for (byte[] startKey = {}; startKey != null; ) {
+                startKey = loadNextReferences(table, startKey);
+            }
+        } catch (DiskException _) {
+            // Reads fill the cache instead, and report a lasting failure.
+        }
+    }
+
+    /** Returns the key at which the load continues, or null. */
+    private byte @Nullable [] loadNextReferences(Table table, byte[] startKey) {
+        long stamp = stateLock.readLock();
+        long observedChangeCount = delegateChangeCount;
+        stateLock.unlockRead(stamp);
+        List<RowKey> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        byte[] nextKey = null;
+        try (Cursor cursor = delegate.openCursor(table, startKey, new byte[0])) {
+            while (nextKey == null && cursor.advance()) {
+                if (keys.size() == LOAD_STEP_ROW_COUNT) {
+                    nextKey = cursor.getKey();
+                } else {
+                    keys.add(new RowKey(cursor.getKey()));
+                    values.add(cursor.getValue());
+                }
+            }
+        }
+        TableState state = getTableState(table);
+        int refusedCount = 0;
+        stamp = stateLock.readLock();
+        try {
+            // Unless a drain has ended meanwhile, every later write of a row is still in a buffer.
+            for (int index = 0; index < keys.size() && delegateChangeCount == observedChangeCount; index++) {
+                RowKey key = keys.get(index);
+                if (findValue(state, key) == null
+                        && !memory.getReferenceCache().tryAddValue(state.namespace, key, values.get(index))) {
+                    refusedCount++;
+                }
+            }
+        } finally {
+            stateLock.unlockRead(stamp);
+        }
+        return refusedCount > LOAD_STEP_ROW_COUNT * 3 / 4 ? null : nextKey;
+    }
+
     /** Replaces the nulls of {@code values} by {@code loadedValues}, and caches those unless a write may be newer. */
     private void addMissingValues(
             TableState state,
@@ -275,7 +332,7 @@ public final class CachingDatabase implements Database {
             if (mutation instanceof WriteBatch.RowMutation row) {
                 keys.add(new RowKey(row.key()));
                 TableState state = getTableState(row.table());
-                if (state.cache != null) {
+                if (state.cache instanceof RowCache) {
                     hashes[hashCount++] = RowCache.computeHash(state.namespace, keys.getLast());
                 }
             }
@@ -335,6 +392,7 @@ public final class CachingDatabase implements Database {
     private void rotateBuffers(boolean startsDrain) {
         long stamp = stateLock.writeLock();
         try {
+            delegateChangeCount++;
             budgetedBuffer.setSizeBytes(activeBuffer.getSizeBytes());
             drainingBuffer.releaseBlocks();
             if (startsDrain) {

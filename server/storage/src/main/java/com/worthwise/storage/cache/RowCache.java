@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>record = namespace (8 bytes) | key length (4 bytes) | value length, or -1 if absent (4 bytes) | key | value</pre>
  */
-final class RowCache {
+final class RowCache implements TableCache {
     /** Stands for a row that is known not to exist. An empty value is another array. */
     static final byte[] ABSENT = new byte[0];
 
@@ -56,7 +56,8 @@ final class RowCache {
     }
 
     /** Returns a copy of the value, {@link #ABSENT}, or null if the row is not cached. */
-    byte @Nullable [] findValue(long namespace, RowKey key) {
+    @Override
+    public byte @Nullable [] findValue(long namespace, RowKey key) {
         long hash = computeHash(namespace, key);
         Shard shard = getShard(hash);
         shard.lock.lock();
@@ -68,12 +69,14 @@ final class RowCache {
     }
 
     /** Adds or replaces the value of {@code key}, which can be {@link #ABSENT}. */
-    void putValue(long namespace, RowKey key, byte[] value) {
+    @Override
+    public void putValue(long namespace, RowKey key, byte[] value) {
         storeValue(namespace, key, value, true);
     }
 
     /** Replaces the value of {@code key} if it is cached. */
-    void updateValue(long namespace, RowKey key, byte[] value) {
+    @Override
+    public void updateValue(long namespace, RowKey key, byte[] value) {
         storeValue(namespace, key, value, false);
     }
 
@@ -81,7 +84,8 @@ final class RowCache {
      * Adds a value that was not found. Once the cache is full, only one of {@link #ADMISSION_INTERVAL} calls does, so that
      * values which are read once displace fewer of the frequent ones.
      */
-    void offerValue(long namespace, RowKey key, byte[] value) {
+    @Override
+    public void offerValue(long namespace, RowKey key, byte[] value) {
         if (getShard(computeHash(namespace, key)).admitsValue()) {
             putValue(namespace, key, value);
         }
@@ -102,7 +106,8 @@ final class RowCache {
      * Loads the index sets and records of {@code keys} into the processor's cache. The loads of these short loops
      * overlap, whereas those of consecutive lookups wait for each other.
      */
-    void prefetchRows(long namespace, RowKey[] keys) {
+    @Override
+    public void prefetchRows(long namespace, RowKey[] keys) {
         long[] hashes = new long[keys.length];
         for (int index = 0; index < keys.length; index++) {
             hashes[index] = computeHash(namespace, keys[index]);

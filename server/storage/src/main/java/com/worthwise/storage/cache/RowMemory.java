@@ -17,20 +17,27 @@ public final class RowMemory {
 
     private final RowCache rows;
     private final RowCache derivedValues;
+    private final ReferenceCache references;
     final BufferBudget writeBackBudget;
     final BufferPool blockPool = WriteBuffer.createBlockPool();
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Derived values get a third of {@code cacheBytes}, and rows the rest. The write-back buffers are on the Java heap. */
+    /** Blob references get half of {@code cacheBytes}, rows 30%, and derived values 20%. The write-back buffers are on the Java heap. */
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
-        rows = new RowCache(cacheBytes - cacheBytes / 3, MIN_MEAN_ROW_BYTES, slabAllocator);
-        derivedValues = new RowCache(cacheBytes / 3, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        rows = new RowCache(cacheBytes * 3 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(cacheBytes / 5, MIN_MEAN_VALUE_BYTES, slabAllocator);
+ references = new ReferenceCache(cacheBytes / 2, slabAllocator);
         this.writeBackBudget = writeBackBudget;
     }
 
     /** Returns the cache of the tables with small values. */
     RowCache getRowCache() {
         return rows;
+    }
+
+    /** Returns the cache of the tables whose values are in blob files, and are read often. */
+    ReferenceCache getReferenceCache() {
+        return references;
     }
 
     public ValueCache createValueCache() {

@@ -1,5 +1,7 @@
 package com.worthwise.storage.rocks;
 
+import org.rocksdb.CompressionOptions;
+
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.StoredFormat;
@@ -43,7 +45,12 @@ final class RocksResources {
     private static final double PROTECTED_CACHE_SHARE = 0.35;
 
     /** Below this, the fixed cost of hundreds of databases exceeds the memory, so the options minimize that cost. */
-    private static final long SMALL_ENGINE_BYTES = 96 * MIB;
+    private static final long SMALL_ENGINE_BYTES = 84 * MIB;
+
+    /** Below this, the options also minimize the open files, for 60% more written bytes. */
+    private static final long MINIMAL_ENGINE_BYTES = 40 * MIB;
+
+    private static final int COMPRESSED_BLOCK_BYTES = 8 << 10;
 
     static {
         loadNativeLibrary();
@@ -63,10 +70,10 @@ final class RocksResources {
 
     private final Map<Table.Layout, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.Layout.class);
 
-    RocksResources(long memoryBytes, Executor executor, DiskSpace space) {
+    RocksResources(long memoryBytes, boolean compressesAllRows, Executor executor, DiskSpace space) {
         compactionLimit = new CompactionLimit(space);
         cache = new LRUCache(memoryBytes, CACHE_SHARD_BITS, false, PROTECTED_CACHE_SHARE);
-        memtableBudget = new BufferBudget(memoryBytes * 55 / 100, executor);
+        memtableBudget = new BufferBudget(memoryBytes * 60 / 100, executor);
         space.addUnflushedByteCounter(memtableBudget::getTotalBytes);
         int threadCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
@@ -99,7 +106,7 @@ final class RocksResources {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         for (Table.Layout layout : Table.Layout.values()) {
-            tableOptions.put(layout, createTableOptions(layout, cache, memoryBytes));
+            tableOptions.put(layout, createTableOptions(layout, cache, memoryBytes, compressesAllRows));
         }
     }
 
@@ -120,7 +127,7 @@ final class RocksResources {
                 true);
     }
 
-    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes) {
+    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes, boolean compressesAllRows) {
         // An unaligned block costs one more page in each read from the disk.
         BlockBasedTableConfig format = new BlockBasedTableConfig()
                 .setFormatVersion(StoredFormat.ROCKSDB_TABLE_VERSION)
@@ -130,7 +137,6 @@ final class RocksResources {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setPinTopLevelIndexAndFilter(true);
-        // Keys and values are mostly hashes, quantized vectors and compressed text, so compression gains little.
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(MAX_MEMTABLE_BYTES)
@@ -145,9 +151,14 @@ final class RocksResources {
                 .setMaxBytesForLevelBase(memoryBytes < 1024 * MIB ? memoryBytes / 2 : 1024 * MIB);
         switch (layout) {
             case SMALL_VALUES -> tuneForPointReads(options, format, memoryBytes);
-            case CLUSTERED_VALUES, LARGE_VALUES -> {
+            case LARGE_VALUES -> {
+                // The reference cache serves most reads.
                 tuneForPointReads(options, format, memoryBytes);
-                format.setBlockSize(16_384).setBlockRestartInterval(layout == Table.Layout.LARGE_VALUES ? 8 : 4);
+                options.setLevel0FileNumCompactionTrigger(8).setOptimizeFiltersForHits(true);
+            }
+            case CLUSTERED_VALUES -> {
+                tuneForPointReads(options, format, memoryBytes);
+                format.setBlockSize(16_384);
                 // Each file of level 0 holds some rows of a request. The rows exist, so the last level needs no filter.
                 options.setLevel0FileNumCompactionTrigger(4).setOptimizeFiltersForHits(true);
             }
@@ -167,12 +178,26 @@ final class RocksResources {
         if (memoryBytes < SMALL_ENGINE_BYTES) {
             // The filters and first blocks of empty memtables would exceed their budget, and each write would cause a
             // flush.
-            options.setMemtablePrefixBloomSizeRatio(0)
-                    .setArenaBlockSize(4 << 10)
-                    // Each open file takes about 12 KiB outside the cache.
-                    .setLevel0FileNumCompactionTrigger(4);
+            options.setMemtablePrefixBloomSizeRatio(0).setArenaBlockSize(4 << 10);
+        }
+        if (memoryBytes < MINIMAL_ENGINE_BYTES) {
+            // Each open file takes about 12 KiB outside the cache.
+            options.setLevel0FileNumCompactionTrigger(4);
+        }
+        boolean readOften = layout == Table.Layout.SMALL_VALUES
+                || layout == Table.Layout.CLUSTERED_VALUES
+                || layout == Table.Layout.SCANNED_VALUES;
+        if (!readOften || compressesAllRows) {
+            compressLastLevel(options, format);
         }
         return options.setTableFormatConfig(format);
+    }
+
+    /** Compression stores the repeated IDs and readers of a block once. The upper levels are rewritten too soon for it to pay. */
+    private static void compressLastLevel(ColumnFamilyOptions options, BlockBasedTableConfig format) {
+        format.setBlockAlign(false).setBlockSize(COMPRESSED_BLOCK_BYTES).setBlockRestartInterval(16);
+        options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(new CompressionOptions().setLevel(1).setEnabled(true));
     }
 
     private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format, long memoryBytes) {

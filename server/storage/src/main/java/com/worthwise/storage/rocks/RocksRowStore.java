@@ -27,9 +27,16 @@ public final class RocksRowStore implements RowStore {
     private final LocalVolume volume;
     private final Executor executor;
     private final long memoryBytes;
+    private final boolean compressesAllRows;
     private @Nullable RocksResources resources;
 
     public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes) {
+ this(volume, executor, memoryBytes, false);
+ }
+
+    /** Unless it {@code compressesAllRows}, it compresses only the tables that requests seldom read. */
+ public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes, boolean compressesAllRows) {
+ this.compressesAllRows = compressesAllRows;
         this.volume = volume;
         this.executor = executor;
         this.memoryBytes = memoryBytes;
@@ -103,7 +110,7 @@ public final class RocksRowStore implements RowStore {
 
     private synchronized RocksResources getResources() {
         if (resources == null) {
-            resources = new RocksResources(memoryBytes, executor, volume.getSpace());
+            resources = new RocksResources(memoryBytes, compressesAllRows, executor, volume.getSpace());
             volume.getStatistics().registerMemory("cache", resources.cache::getUsage);
             volume.getStatistics().registerMemory("pinned", resources.cache::getPinnedUsage);
         }
