@@ -1,6 +1,5 @@
 package com.worthwise.node;
 
-
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.objects.ObjectStores;
 import com.worthwise.control.SeedHistory;
@@ -67,7 +66,10 @@ public final class NodeProcess {
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
         MemoryPlan memoryPlan = planMemory(options);
         NativeHeapTrimmer.startTrimming(memoryPlan);
-        LocalDisk disk = new LocalDisk(options.dataDirectory(), memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE), memoryPlan.settings().get(RuntimeSettings.COMPRESS_ALL_ROWS));
+        LocalDisk disk = new LocalDisk(
+                options.dataDirectory(),
+                memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE),
+                memoryPlan.settings().get(RuntimeSettings.COMPRESS_ALL_ROWS));
         ProcessEnvironment environment =
                 new ProcessEnvironment(options.advertiseAddress(), memoryPlan, disk, nodeSecret);
         environment.getMemoryGovernor().start();

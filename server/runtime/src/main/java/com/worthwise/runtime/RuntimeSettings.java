@@ -109,7 +109,7 @@ public final class RuntimeSettings {
             SEARCH_POLL_INTERVAL,
             NODE_MEMORY,
             STORAGE_MEMORY,
- COMPRESS_ALL_ROWS);
+            COMPRESS_ALL_ROWS);
 
     private RuntimeSettings() {}
 }

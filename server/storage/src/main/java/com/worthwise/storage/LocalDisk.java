@@ -30,7 +30,7 @@ public final class LocalDisk extends StorageEngine {
 
     /** {@code compressesAllRows} is the setting {@code storage.compress_all_rows}. */
     public LocalDisk(Path root, long memoryBytes, boolean compressesAllRows) {
- this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes), compressesAllRows);
+        this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes), compressesAllRows);
     }
 
     private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes, boolean compressesAllRows) {

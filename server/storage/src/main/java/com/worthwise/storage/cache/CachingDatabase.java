@@ -61,10 +61,10 @@ public final class CachingDatabase implements Database {
             this.index = index;
             readsNeighbors = table.layout() != Table.Layout.SMALL_VALUES;
             cache = switch (table.layout()) {
-case SMALL_VALUES, CLUSTERED_VALUES -> memory.getRowCache();
-case LARGE_VALUES -> memory.getReferenceCache();
-case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES, SCANNED_VALUES, QUEUE -> null;
-};
+                case SMALL_VALUES, CLUSTERED_VALUES -> memory.getRowCache();
+                case LARGE_VALUES -> memory.getReferenceCache();
+                case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES, SCANNED_VALUES, QUEUE -> null;
+            };
             namespace = memory.createNamespace();
         }
     }

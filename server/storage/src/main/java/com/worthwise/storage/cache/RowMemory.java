@@ -26,7 +26,7 @@ public final class RowMemory {
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
         rows = new RowCache(cacheBytes * 3 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
         derivedValues = new RowCache(cacheBytes / 5, MIN_MEAN_VALUE_BYTES, slabAllocator);
- references = new ReferenceCache(cacheBytes / 2, slabAllocator);
+        references = new ReferenceCache(cacheBytes / 2, slabAllocator);
         this.writeBackBudget = writeBackBudget;
     }
 

@@ -1,7 +1,5 @@
 package com.worthwise.storage.rocks;
 
-import org.rocksdb.CompressionOptions;
-
 import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.StoredFormat;
@@ -19,6 +17,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
@@ -127,7 +126,8 @@ final class RocksResources {
                 true);
     }
 
-    private static ColumnFamilyOptions createTableOptions(Table.Layout layout, Cache cache, long memoryBytes, boolean compressesAllRows) {
+    private static ColumnFamilyOptions createTableOptions(
+            Table.Layout layout, Cache cache, long memoryBytes, boolean compressesAllRows) {
         // An unaligned block costs one more page in each read from the disk.
         BlockBasedTableConfig format = new BlockBasedTableConfig()
                 .setFormatVersion(StoredFormat.ROCKSDB_TABLE_VERSION)
@@ -176,13 +176,12 @@ final class RocksResources {
             }
         }
         if (memoryBytes < SMALL_ENGINE_BYTES) {
-            // The filters and first blocks of empty memtables would exceed their budget, and each write would cause a
-            // flush.
-            options.setMemtablePrefixBloomSizeRatio(0).setArenaBlockSize(4 << 10);
+            // The first blocks of empty memtables would exceed their budget, and each write would cause a flush.
+            options.setArenaBlockSize(4 << 10);
         }
         if (memoryBytes < MINIMAL_ENGINE_BYTES) {
-            // Each open file takes about 12 KiB outside the cache.
-            options.setLevel0FileNumCompactionTrigger(4);
+            // So would their filters. Each open file takes about 12 KiB outside the cache.
+            options.setMemtablePrefixBloomSizeRatio(0).setLevel0FileNumCompactionTrigger(4);
         }
         boolean readOften = layout == Table.Layout.SMALL_VALUES
                 || layout == Table.Layout.CLUSTERED_VALUES
@@ -197,7 +196,8 @@ final class RocksResources {
     private static void compressLastLevel(ColumnFamilyOptions options, BlockBasedTableConfig format) {
         format.setBlockAlign(false).setBlockSize(COMPRESSED_BLOCK_BYTES).setBlockRestartInterval(16);
         options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-                .setBottommostCompressionOptions(new CompressionOptions().setLevel(1).setEnabled(true));
+                .setBottommostCompressionOptions(
+                        new CompressionOptions().setLevel(1).setEnabled(true));
     }
 
     private static void tuneForPointReads(ColumnFamilyOptions options, BlockBasedTableConfig format, long memoryBytes) {

@@ -31,12 +31,12 @@ public final class RocksRowStore implements RowStore {
     private @Nullable RocksResources resources;
 
     public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes) {
- this(volume, executor, memoryBytes, false);
- }
+        this(volume, executor, memoryBytes, false);
+    }
 
     /** Unless it {@code compressesAllRows}, it compresses only the tables that requests seldom read. */
- public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes, boolean compressesAllRows) {
- this.compressesAllRows = compressesAllRows;
+    public RocksRowStore(LocalVolume volume, Executor executor, long memoryBytes, boolean compressesAllRows) {
+        this.compressesAllRows = compressesAllRows;
         this.volume = volume;
         this.executor = executor;
         this.memoryBytes = memoryBytes;

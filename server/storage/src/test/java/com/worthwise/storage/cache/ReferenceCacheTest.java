@@ -117,6 +117,9 @@ class ReferenceCacheTest {
     }
 
     private static byte[] createValue(long address) {
-        return ByteBuffer.allocate(2 * Long.BYTES).putLong(address).putLong(~address).array();
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(address)
+                .putLong(~address)
+                .array();
     }
 }
