@@ -134,13 +134,17 @@ final class ListPage {
         private void addBucket(int start, int end, int highBits, ScoreWindow window) {
             byte[] postings = bytes;
             int[] impactScores = scores;
+            int[] margins = window.margins;
             int width = postingBits;
             int shift = lowBitCount;
             int lowMask = (1 << shift) - 1;
             for (int bitOffset = start * width, endOffset = end * width; bitOffset < endOffset; bitOffset += width) {
-                int posting = (int) ((long) BitUtil.VH_LE_LONG.get(postings, bitOffset >>> 3) >>> (bitOffset & 7));
+                int posting = (int) Bytes.getBits(postings, bitOffset);
+                // The masks by the lengths, which are powers of 2, spare the bounds checks.
                 window.addScore(
-                        highBits | (posting & lowMask), impactScores[(posting >>> shift) & (impactScores.length - 1)]);
+                        margins,
+                        (highBits | (posting & lowMask)) & (margins.length - 1),
+                        impactScores[(posting >>> shift) & (impactScores.length - 1)]);
             }
         }
     }

@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 /** Sums the scores of up to {@link ListPage#WINDOW_SIZE} consecutive chunks, and notes those whose sum passes a threshold. */
 final class ScoreWindow {
     /** The threshold minus the sum, so the first addition that makes it negative is the one that passes the threshold. */
-    private final int[] margins;
+    final int[] margins;
 
     private final char[] passedOffsets;
     private int passedCount;
@@ -23,10 +23,12 @@ final class ScoreWindow {
         Arrays.fill(margins, newThreshold);
     }
 
-    void addScore(int offset, int score) {
-        int margin = margins[offset];
-        margins[offset] = margin - score;
-        if (Integer.compareUnsigned(margin, score) < 0) {
+    /** {@code ownMargins} is {@link #margins}, which the caller's loop then need not load again. */
+    void addScore(int[] ownMargins, int offset, int score) {
+        int margin = ownMargins[offset];
+        int remainder = margin - score;
+        ownMargins[offset] = remainder;
+        if ((remainder & ~margin) < 0) {
             passedOffsets[passedCount++] = (char) offset;
         }
     }

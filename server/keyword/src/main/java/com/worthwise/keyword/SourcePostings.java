@@ -58,8 +58,9 @@ final class SourcePostings {
     int[] listFrequencies(int termIndex) {
         int[] frequencies = new int[chunkCount];
         if (lists[termIndex] instanceof TermList.Decoded list) {
-            for (int index = 0; index < list.postings.count; index++) {
-                frequencies[list.postings.ordinals[index]] = Postings.getFrequency(list.postings.impacts[index]);
+            Postings postings = list.getPostings();
+            for (int index = 0; index < postings.count; index++) {
+                frequencies[postings.ordinals[index]] = Postings.getFrequency(postings.impacts[index]);
             }
         }
         return frequencies;
@@ -170,6 +171,9 @@ final class SourcePostings {
 
     /** Omits the terms that no chunk has. */
     private void findImpacts(int[] termIndexes, int[] ordinals, ImpactVisitor visitor) {
+        if (ordinals.length == 0) {
+            return;
+        }
         char[] impacts = new char[ordinals.length];
         visitSlices(
                 termIndexes,

@@ -3,6 +3,7 @@ package com.worthwise.keyword;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one term in one source, for one search. A method needs the pages of its ordinals to be loaded. */
@@ -23,21 +24,35 @@ sealed interface TermList {
 
     /** Postings of a {@link TermPage} or a buffer, which need no further page. */
     final class Decoded implements TermList {
-        final Postings postings;
+        private final int count;
+        private final Supplier<Postings> decoder;
+        private @Nullable Postings decoded;
         private int[] scores = {};
         private int nextIndex;
 
         Decoded(Postings postings) {
-            this.postings = postings;
+            this(postings.count, () -> postings);
+        }
+
+        /** It calls {@code decoder} at most once. Most sources of a large workspace have no chunk for which a common term is looked up. */
+        Decoded(int count, Supplier<Postings> decoder) {
+            this.count = count;
+            this.decoder = decoder;
+        }
+
+        Postings getPostings() {
+            decoded = decoded == null ? decoder.get() : decoded;
+            return decoded;
         }
 
         @Override
         public int getPostingCount() {
-            return postings.count;
+            return count;
         }
 
         @Override
         public void markChunks(BitSet chunks) {
+            Postings postings = getPostings();
             for (int index = 0; index < postings.count; index++) {
                 chunks.set(postings.ordinals[index]);
             }
@@ -45,15 +60,16 @@ sealed interface TermList {
 
         @Override
         public void startScan(TermWeights weights, int termIndex) {
-            scores = weights.computeScores(termIndex, postings.impacts, postings.count);
+            scores = weights.computeScores(termIndex, getPostings().impacts, count);
             nextIndex = 0;
         }
 
         @Override
         public void addScores(int windowStart, ScoreWindow window) {
+            Postings postings = getPostings();
             int index = nextIndex;
             for (; index < postings.count && postings.ordinals[index] - windowStart < ListPage.WINDOW_SIZE; index++) {
-                window.addScore(postings.ordinals[index] - windowStart, scores[index]);
+                window.addScore(window.margins, postings.ordinals[index] - windowStart, scores[index]);
             }
             nextIndex = index;
         }
@@ -61,6 +77,7 @@ sealed interface TermList {
         @Override
         public void findImpacts(int[] ordinals, int start, int end, char[] impacts) {
             for (int index = start; index < end; index++) {
+                Postings postings = getPostings();
                 int found = Arrays.binarySearch(postings.ordinals, 0, postings.count, ordinals[index]);
                 impacts[index] = found < 0 ? 0 : postings.impacts[found];
             }

@@ -27,12 +27,38 @@ final class TermPage {
     private final int chunkCount;
     private final int normBits;
     /** Reads a copy of the current group, because the bounds checks of a buffer cost more than the copy. */
-    private final BitReader reader = new BitReader();
+    private BitReader reader = new BitReader();
 
     private final long[] groupHashes = new long[GROUP_SIZE];
     private ByteBuffer page = ByteBuffer.allocate(0);
     private int termCount;
     private int restartsOffset;
+
+    /** The postings of one term, which many searches only count. */
+    final class EncodedList {
+        final int count;
+        private final BitReader listReader;
+
+        private EncodedList(BitReader listReader, int count) {
+            this.listReader = listReader;
+            this.count = count;
+        }
+
+        /** Call it once. The norms of a compact run are 0. */
+        Postings decodePostings() {
+            PackedPostings packed = new PackedPostings();
+            readList(listReader, count, 0, 0xFF, packed);
+            Postings postings = new Postings(count);
+            for (int index = 0; index < count; index++) {
+                long posting = packed.elements[index];
+                postings.ordinals[index] = PackedPostings.getOrdinal(posting);
+                postings.impacts[index] = Postings.createImpact(
+                        PackedPostings.getFrequency(posting), (int) PackedPostings.getHash(posting));
+            }
+            postings.count = count;
+            return postings;
+        }
+    }
 
     /** {@code chunkCount} is that of the run. */
     TermPage(int chunkCount) {
@@ -51,9 +77,9 @@ final class TermPage {
         return Math.ceilDiv(termCount, GROUP_SIZE);
     }
 
-    /** Returns null if the page lacks the term with {@code hash}. The norms of a compact run are 0. */
+    /** Returns null if the page lacks the term with {@code hash}. The result does not need the page any more. */
     @Nullable
-    Postings findPostings(long hash) {
+    EncodedList findList(long hash) {
         int group = 0;
         for (int count = getGroupCount(); count > 1; count -= count / 2) {
             group += getFirstHash(group + count / 2) <= hash ? count / 2 : 0;
@@ -66,26 +92,14 @@ final class TermPage {
         if (termIndex == groupSize || groupHashes[termIndex] != hash) {
             return null;
         }
-        PackedPostings packed = new PackedPostings();
-        for (int index = 0; index <= termIndex; index++) {
-            int count = reader.readGamma();
-            int sizeBits = readListSize(count);
-            packed.count = 0;
-            if (index < termIndex && sizeBits > 0) {
-                reader.bitOffset += sizeBits;
-            } else {
-                readList(count, 0, 0xFF, packed);
-            }
+        for (int index = 0; index < termIndex; index++) {
+            skipList();
         }
-        Postings postings = new Postings(packed.count);
-        for (int index = 0; index < packed.count; index++) {
-            long posting = packed.elements[index];
-            postings.ordinals[index] = PackedPostings.getOrdinal(posting);
-            postings.impacts[index] =
-                    Postings.createImpact(PackedPostings.getFrequency(posting), (int) PackedPostings.getHash(posting));
-        }
-        postings.count = packed.count;
-        return postings;
+        int count = reader.readGamma();
+        readListSize(count);
+        EncodedList list = new EncodedList(reader, count);
+        reader = new BitReader();
+        return list;
     }
 
     /** Adds the postings of all terms of {@code group} to {@code target}. */
@@ -93,7 +107,19 @@ final class TermPage {
         for (int index = 0, groupSize = loadGroup(group); index < groupSize; index++) {
             int count = reader.readGamma();
             readListSize(count);
-            readList(count, groupHashes[index], 0, target);
+            readList(reader, count, groupHashes[index], 0, target);
+        }
+    }
+
+    private void skipList() {
+        int count = reader.readGamma();
+        int sizeBits = readListSize(count);
+        reader.bitOffset += sizeBits;
+        int context = PostingCode.getFirstContext(chunkCount, count);
+        for (int remainingCount = sizeBits > 0 ? 0 : count; remainingCount != 0; remainingCount--) {
+            int decoding = PostingCode.findDecoding(context, Bytes.getBits(reader.bytes, reader.bitOffset));
+            reader.bitOffset += PostingCode.getBitCount(decoding) + normBits;
+            context |= PostingCode.LATER_CONTEXT;
         }
     }
 
@@ -102,10 +128,10 @@ final class TermPage {
     }
 
     /** The hash of each added posting is {@code hash}, combined with the bits {@code normMask} of its norm. */
-    private void readList(int count, long hash, int normMask, PackedPostings target) {
+    private void readList(BitReader source, int count, long hash, int normMask, PackedPostings target) {
         long[] postings = target.reserveElements(count);
-        byte[] bytes = reader.bytes;
-        int offset = reader.bitOffset;
+        byte[] bytes = source.bytes;
+        int offset = source.bitOffset;
         int context = PostingCode.getFirstContext(chunkCount, count);
         int mask = normMask & ((1 << normBits) - 1);
         int ordinal = -1;
@@ -122,7 +148,7 @@ final class TermPage {
                     hash | (bits >>> bitCount & mask), ordinal, PostingCode.decodeFrequency(decoding, bits));
             context |= PostingCode.LATER_CONTEXT;
         } while (++index != target.count);
-        reader.bitOffset = offset;
+        source.bitOffset = offset;
     }
 
     /** Decodes the hashes, moves to the first list, and returns the number of terms. */

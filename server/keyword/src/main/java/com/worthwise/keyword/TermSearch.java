@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,13 +119,19 @@ public final class TermSearch {
             if (pageIndex >= 0 && !run.isListPage(pageIndex)) {
                 batch.requestPage(target.sourceIndex, run, pageIndex, bytes -> {
                     page.openPage(bytes);
-                    Postings postings = page.findPostings(hashes[termIndex]);
-                    if (postings != null) {
-                        if (compact) {
-                            addNormsAndDropDeadChunks(postings, run, deadChunks);
-                        }
-                        target.setList(termIndex, new TermList.Decoded(postings));
+                    TermPage.EncodedList list = page.findList(hashes[termIndex]);
+                    if (list == null) {
+                        return;
                     }
+                    Supplier<Postings> decoder = () -> compact
+                            ? addNormsAndDropDeadChunks(list.decodePostings(), run, deadChunks)
+                            : list.decodePostings();
+                    boolean countIsKnown = !compact || deadChunks == null || deadChunks.isEmpty();
+                    target.setList(
+                            termIndex,
+                            countIsKnown
+                                    ? new TermList.Decoded(list.count, decoder)
+                                    : new TermList.Decoded(decoder.get()));
                 });
             } else if (pageIndex >= 0 && run.getFirstHash(pageIndex) == hashes[index]) {
                 target.setList(index, new TermList.Paged(run, pageIndex));
@@ -156,7 +163,7 @@ public final class TermSearch {
         target.setList(termIndex, new TermList.Decoded(postings));
     }
 
-    private static void addNormsAndDropDeadChunks(Postings postings, TermRun run, @Nullable BitSet deadChunks) {
+    private static Postings addNormsAndDropDeadChunks(Postings postings, TermRun run, @Nullable BitSet deadChunks) {
         int liveCount = 0;
         for (int index = 0; index < postings.count; index++) {
             int ordinal = postings.ordinals[index];
@@ -166,6 +173,7 @@ public final class TermSearch {
             liveCount += deadChunks != null && deadChunks.get(ordinal) ? 0 : 1;
         }
         postings.count = liveCount;
+        return postings;
     }
 
     private void addBufferedChunks(List<ByteBuffer> chunkTerms, SourcePostings target) {

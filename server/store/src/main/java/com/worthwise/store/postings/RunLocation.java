@@ -13,6 +13,8 @@ import java.util.List;
 
 /** The consecutive {@link PageExtent}s of a segment that share one term run. For one thread. */
 final class RunLocation implements BlockLayout {
+    private static final int MAX_ESTIMATED_STEP_COUNT = 4;
+
     final Segment segment;
 
     /** The index of the first page among the extents of the segment. */
@@ -81,9 +83,25 @@ final class RunLocation implements BlockLayout {
                         pageIndex, (int _) -> new PageExtent(segment.getExtent(startIndex + pageIndex)));
     }
 
+    /** Most pages are about equally full, so it starts near the result. Each step decodes an entry of the directory. */
     int findPageByOrdinal(int ordinal) {
-        return DocumentList.findFirstIndex(
-                getPageCount() - 1, index -> getPage(index + 1).getFirstOrdinal() > ordinal);
+        int low = 0;
+        int high = getPageCount() - 1;
+        int pageIndex = (int) ((long) ordinal * high / Math.max(1, lastPage.getFirstOrdinal()));
+        for (int stepCount = 0; low < high; stepCount++) {
+            pageIndex = stepCount < MAX_ESTIMATED_STEP_COUNT ? Math.clamp(pageIndex, low, high) : (low + high) >>> 1;
+            PageExtent page = getPage(pageIndex);
+            int distance = ordinal - page.getFirstOrdinal();
+            if (distance < 0) {
+                high = pageIndex - 1;
+            } else if (distance >= page.entry().itemCount()) {
+                low = pageIndex + 1;
+            } else {
+                return pageIndex;
+            }
+            pageIndex += (int) Math.floorDiv((long) distance * getPageCount(), getChunkCount());
+        }
+        return low;
     }
 
     int findPageByHash(long documentHash) {
