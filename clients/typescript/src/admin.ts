@@ -46,6 +46,16 @@ export class AdminClient {
     return this.#startOperation("drains", "write", { node: nodeName });
   }
 
+  /** Changes the cluster's model. Repeating the running request replaces its rate limit. */
+  async startReembedding(embedder: string, maxChunksPerSecond?: number): Promise<string> {
+    return this.#startOperation("reembeddings", "idempotent_write", { embedder, max_chunks_per_second: maxChunksPerSecond });
+  }
+
+  /** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */
+  async cancelReembedding(maxChunksPerSecond?: number): Promise<string> {
+    return this.#startOperation("reembeddings", "write", { cancel: true, max_chunks_per_second: maxChunksPerSecond });
+  }
+
   /** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
   async finalizeUpgrade(): Promise<number> {
     return (

@@ -230,6 +230,8 @@ export interface ClusterStatus {
 export interface Operation {
   state: "running" | "succeeded" | "failed";
   detail: string;
+  progress: number;
+  remaining_seconds: number | null;
   result?: {
     checked_document_count: number;
     missing_count: number;

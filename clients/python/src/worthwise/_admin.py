@@ -47,6 +47,16 @@ class AsyncAdminClient:
     async def start_drain(self, node_name: str) -> str:
         return await self._start_operation("drains", Effect.WRITE, {"node": node_name})
 
+    async def start_reembedding(self, embedder: str, max_chunks_per_second: int | None = None) -> str:
+        """Changes the cluster's model. Repeating the running request changes its rate limit, which None removes."""
+        fields = {"embedder": embedder, "max_chunks_per_second": max_chunks_per_second}
+        return await self._start_operation("reembeddings", Effect.IDEMPOTENT_WRITE, fields)
+
+    async def cancel_reembedding(self, max_chunks_per_second: int | None = None) -> str:
+        """Starts the operation that returns the partitions of the running reembedding to the previous embedder."""
+        fields = {"cancel": True, "max_chunks_per_second": max_chunks_per_second}
+        return await self._start_operation("reembeddings", Effect.WRITE, fields)
+
     async def finalize_upgrade(self) -> int:
         """Raises the cluster version to the newest that the nodes support, and returns it once each uses it."""
         response = await self._send_request("POST", "upgrade/finalizations", Effect.IDEMPOTENT_WRITE, {})

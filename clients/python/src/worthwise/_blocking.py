@@ -96,6 +96,8 @@ class AdminClient(_BlockingFacade[AsyncAdminClient]):
     start_compaction = _wrap_call(AsyncAdminClient.start_compaction)
     finalize_upgrade = _wrap_call(AsyncAdminClient.finalize_upgrade)
     start_drain = _wrap_call(AsyncAdminClient.start_drain)
+    start_reembedding = _wrap_call(AsyncAdminClient.start_reembedding)
+    cancel_reembedding = _wrap_call(AsyncAdminClient.cancel_reembedding)
     get_backup_status = _wrap_call(AsyncAdminClient.get_backup_status)
     start_backup_flush = _wrap_call(AsyncAdminClient.start_backup_flush)
     start_backup_verification = _wrap_call(AsyncAdminClient.start_backup_verification)

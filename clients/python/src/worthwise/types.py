@@ -216,6 +216,7 @@ class ShardStatus(TypedDict):
     shard_id: str
     epoch: int
     leader: str | None
+    embedder: str | None
     replicas: list[ReplicaStatus]
 
 
@@ -244,6 +245,8 @@ class VerificationResult(TypedDict):
 class Operation(TypedDict):
     state: Literal["running", "succeeded", "failed"]
     detail: str
+    progress: float
+    remaining_seconds: int | None
     result: NotRequired[VerificationResult | None]
 
 

@@ -1,5 +1,6 @@
 package com.worthwise.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.worthwise.client.ApiRequest.encodeComponent;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -59,7 +60,17 @@ public final class AdminClient {
         return startOperation("drains", Map.of("node", nodeName), false);
     }
 
-    /** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
+    /** Changes the cluster's model. Repeating the running request changes its rate limit, which null removes. */
+public String startReembedding(String embedder, @Nullable Integer maxChunksPerSecond) {
+ return startOperation("reembeddings", new ReembeddingRequest(embedder, null, maxChunksPerSecond), true);
+}
+
+/** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */
+public String cancelReembedding(@Nullable Integer maxChunksPerSecond) {
+ return startOperation("reembeddings", new ReembeddingRequest(null, true, maxChunksPerSecond), false);
+}
+
+/** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
     public int finalizeUpgrade() {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/upgrade/finalizations", Map.of(), null, true),
@@ -150,7 +161,10 @@ public final class AdminClient {
         return "/v1/admin/workspaces/" + encodeComponent(workspaceId) + "/limits";
     }
 
-    private String startOperation(String collection, Object body, boolean idempotent) {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+record ReembeddingRequest(@Nullable String embedder, @Nullable Boolean cancel, @Nullable Integer maxChunksPerSecond) {}
+
+private String startOperation(String collection, Object body, boolean idempotent) {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
                         StartedOperation.class)

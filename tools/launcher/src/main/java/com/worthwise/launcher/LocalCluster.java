@@ -110,7 +110,11 @@ public final class LocalCluster {
         return new ProcessCommands(directory, readLayout()).computeSettings();
     }
 
-    public Path getLogFile(String name) {
+    public Path getDataDirectory(String name) {
+return ProcessCommands.resolveDataDirectory(directory, name);
+}
+
+public Path getLogFile(String name) {
         return processes.resolveLogFile(name);
     }
 

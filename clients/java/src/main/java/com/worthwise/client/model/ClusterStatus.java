@@ -42,7 +42,7 @@ public record ClusterStatus(
             long epoch,
             @Nullable String startKey,
             @Nullable String endKey,
-            @Nullable String leader,
+            @Nullable String leader, @Nullable String embedder,
             List<Replica> replicas) {}
 
     /**

@@ -4,13 +4,13 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A split, verification, drain, compaction, move or repair. {@code progress} is from 0 to 1. */
+/** A split, verification, drain, compaction, reembedding, move or repair. {@code progress} is from 0 to 1, and a reembedding estimates {@code remainingSeconds}. */
 public record Operation(
         @Nullable String operationId,
         @Nullable String kind,
         String state,
         @Nullable String detail,
-        double progress,
+        double progress, @Nullable Long remainingSeconds,
         @Nullable Verification result) {
     /** A document with {@code chunkCount} chunks that the embedder refuses in every form. */
     public record RejectedDocument(String workspaceId, String documentId, int chunkCount) {}

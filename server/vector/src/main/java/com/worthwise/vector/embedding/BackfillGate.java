@@ -1,5 +1,7 @@
 package com.worthwise.vector.embedding;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
@@ -18,7 +20,8 @@ import java.util.Set;
  * queues behind them. Thread-safe. Its queue is bounded by the replicas' resident chunks.
  *
  * <p>The scheduler has at most a window of batches from here, which leaves a quarter of its call slots free. The window halves
- * after an interval with congestion, and otherwise grows. It keeps one batch, because the lag of a failed previous embedder
+ * after an interval in which the node was congested or its tasks queued at the server, and otherwise grows.
+ * It keeps one batch, because the lag of a failed previous embedder
  * ends only with the backfill.
  */
 public final class BackfillGate {
@@ -26,6 +29,11 @@ public final class BackfillGate {
     private static final Duration RATE_POLL_INTERVAL = Duration.ofMillis(250);
     private static final double MAX_SLOT_SHARE = 0.75;
     private static final double WINDOW_GROWTH = 1.125;
+private static final double MIN_ALLOWED_DELAY_MILLIS = 250;
+
+/** With the smallest window, the baseline follows a server that has become slower by this share in each interval. */
+private static final double BASELINE_DRIFT = 1.0 / 16;
+
     private static final double NANOS_PER_SECOND = 1e9;
 
     private final EmbeddingScheduler scheduler;
@@ -38,9 +46,15 @@ public final class BackfillGate {
     private final Throttle throttle;
 
     private final SequencedSet<EmbeddingTask> waitingTasks = new LinkedHashSet<>();
-    private final Set<EmbeddingTask> admittedTasks = new HashSet<>();
+    private final Map<EmbeddingTask, Long> admissionMillisByTask = new HashMap<>();
     private double windowBatchCount = 1;
     private long adjustmentMillis;
+private long latencySumMillis;
+private int latencyCount;
+
+/** The time from a task's admission to its result while nothing queues. */
+private double baselineMillis = Double.POSITIVE_INFINITY;
+
     private boolean paused;
 
     public BackfillGate(
@@ -61,12 +75,24 @@ public final class BackfillGate {
         admitTasks();
     }
 
-    /** Forgets {@code tasks}, and returns those that had not reached the scheduler. */
+    /** Forgets {@code tasks}, which the scheduler has returned. */
+void finishTasks(List<EmbeddingTask> tasks) {
+ long nowMillis = clock.getMonotonicMillis();
+ synchronized (this) {
+  for (EmbeddingTask task : tasks) {
+   Long admissionMillis = admissionMillisByTask.remove(task);
+   if (admissionMillis != null) { latencySumMillis += nowMillis - admissionMillis; latencyCount++; }
+  }
+ }
+ admitTasks();
+}
+
+/** Forgets {@code tasks}, and returns those that had not reached the scheduler. */
     List<EmbeddingTask> removeTasks(Collection<EmbeddingTask> tasks) {
         List<EmbeddingTask> unsentTasks = new ArrayList<>();
         synchronized (this) {
             for (EmbeddingTask task : tasks) {
-                if (!admittedTasks.remove(task) && waitingTasks.remove(task)) {
+                if (admissionMillisByTask.remove(task) == null && waitingTasks.remove(task)) {
                     unsentTasks.add(task);
                 }
             }
@@ -91,15 +117,16 @@ public final class BackfillGate {
             pauseFor(RATE_POLL_INTERVAL);
             return List.of();
         }
-        adjustWindow(callLimit);
+        long nowMillis = clock.getMonotonicMillis();
+adjustWindow(callLimit, nowMillis);
         List<EmbeddingTask> tasks = new ArrayList<>();
         // A low rate gets batches of at most a second, so that a new limit applies soon.
         int maxCount = Math.clamp((long) chunksPerSecond, 1, batchSize);
-        while (!paused && !waitingTasks.isEmpty() && admittedTasks.size() < ((int) windowBatchCount) * batchSize) {
+        while (!paused && !waitingTasks.isEmpty() && admissionMillisByTask.size() < ((int) windowBatchCount) * batchSize) {
             int count = Math.min(maxCount, waitingTasks.size());
             for (int index = 0; index < count; index++) {
                 tasks.add(waitingTasks.removeFirst());
-                admittedTasks.add(tasks.getLast());
+                admissionMillisByTask.put(tasks.getLast(), nowMillis);
             }
             Duration delay = throttle.chargeUnits(
                     (long) (count * NANOS_PER_SECOND / chunksPerSecond), clock.getMonotonicNanos());
@@ -110,10 +137,15 @@ public final class BackfillGate {
         return tasks;
     }
 
-    private void adjustWindow(int callLimit) {
-        long nowMillis = clock.getMonotonicMillis();
-        if (nowMillis - adjustmentMillis >= ADJUSTMENT_INTERVAL_MILLIS) {
-            windowBatchCount = signals.hasCongestionSince(adjustmentMillis)
+    private void adjustWindow(int callLimit, long nowMillis) {
+if (nowMillis - adjustmentMillis >= ADJUSTMENT_INTERVAL_MILLIS && latencyCount > 0) {
+double meanMillis = (double) latencySumMillis / latencyCount;
+latencySumMillis = 0;
+latencyCount = 0;
+baselineMillis = Math.min(baselineMillis, meanMillis);
+if (windowBatchCount < 2) { baselineMillis += BASELINE_DRIFT * (meanMillis - baselineMillis); }
+boolean queueing = meanMillis > baselineMillis + Math.max(MIN_ALLOWED_DELAY_MILLIS, baselineMillis / 2);
+windowBatchCount = queueing || signals.hasCongestionSince(adjustmentMillis)
                     ? windowBatchCount / 2
                     : windowBatchCount * WINDOW_GROWTH + 1;
             adjustmentMillis = nowMillis;

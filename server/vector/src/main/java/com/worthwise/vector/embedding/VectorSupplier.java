@@ -333,7 +333,7 @@ public final class VectorSupplier {
         @Override
         public void returnTasks(List<EmbeddingTask> tasks) {
             if (gated) {
-                context.backfillGate().removeTasks(tasks);
+                context.backfillGate().finishTasks(tasks);
             }
             returnedTasks.add(tasks);
             storeTask.scheduleFlush();

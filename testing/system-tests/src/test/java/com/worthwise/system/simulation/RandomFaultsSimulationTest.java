@@ -1,5 +1,7 @@
 package com.worthwise.system.simulation;
 
+import com.worthwise.client.model.Operation;
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.testkit.check.Violations;
@@ -55,14 +57,44 @@ class RandomFaultsSimulationTest {
                 Map.of("repair.delay", "2s", "copy.min_file_copy_size", "0", "copy.max_bytes_per_second", "64KiB"));
     }
 
-    @Test
+    static LongStream listReembeddingSeeds() {
+return SimulationSeeds.listSeeds(8);
+}
+
+@ParameterizedTest(name = "seed {0}")
+@MethodSource("listReembeddingSeeds")
+void keepsEveryPromiseWhileTheModelChanges(long seed) {
+ Map<String, String> settings = SimulatedCluster.createModelSettings(96);
+ settings.putAll(SimulatedCluster.createModelSettings(40));
+ runSeed(seed, settings, (cluster, faults) -> {
+  SplittableRandom random = new SplittableRandom(seed);
+  ClusterOperator operator = cluster.getOperator();
+  for (int round = 0; round < 8; round++) {
+   // The cluster refuses a second embedder during a change, and a cancellation outside one.
+   Map<String, Object> request = new TreeMap<>(Map.of("max_chunks_per_second", 50 + random.nextInt(200)));
+   if (round > 0 && random.nextInt(4) == 0) { request.put("cancel", true); } else { request.put("embedder", List.of("fake-96", "fake-40", "default").get(round % 3)); }
+   operator.tryStartOperation("reembeddings", request);
+   faults.injectFaults(Duration.ofSeconds(8));
+  }
+  operator.tryStartOperation("reembeddings", Map.of("cancel", true));
+  Operation last = operator.waitForOperation(operator.startOperation("reembeddings", Map.of("embedder", "fake-96")), ClusterOperator.RECOVERY_TIMEOUT);
+  assertThat(last.isSucceeded()).as("%s", last).isTrue();
+  assertThat(operator.waitUntilHealthy().shards()).filteredOn(shard -> shard.store().equals("vector")).allMatch(shard -> "fake-96".equals(shard.embedder()));
+ });
+}
+
+@Test
     void repeatsRunForEqualSeed() {
         assertThat(runSeed(3, Duration.ofSeconds(30), Map.of()))
                 .isEqualTo(runSeed(3, Duration.ofSeconds(30), Map.of()));
     }
 
-    /** Returns the trace hash of the run. */
     private static long runSeed(long seed, Duration faultDuration, Map<String, String> overrides) {
+return runSeed(seed, overrides, (_, faults) -> faults.injectFaults(faultDuration));
+}
+
+/** Returns the trace hash of the run. {@code scenario} runs while the traffic does. */
+private static long runSeed(long seed, Map<String, String> overrides, BiConsumer<SimulatedCluster, RandomFaults> scenario) {
         SplittableRandom random = new SplittableRandom(seed);
         // A repair delay below the longest fault makes replicas move to other nodes.
         Map<String, String> settings = new TreeMap<>(Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s"));
@@ -87,7 +119,7 @@ class RandomFaultsSimulationTest {
                         "seed " + seed + " at " + cluster.getSimulation().getNowNanos() / 1_000_000 + " ms: " + event));
 
         load.startTraffic();
-        faults.injectFaults(faultDuration);
+scenario.accept(cluster, faults);
         cluster.getOperator().waitUntilHealthy();
         cluster.waitFor(Duration.ofSeconds(2));
         load.stopTraffic();

@@ -1,5 +1,6 @@
 package com.worthwise.system.simulation;
 
+import com.worthwise.testkit.check.FakeModels;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -134,7 +135,17 @@ public final class SimulatedCluster implements TestCluster {
         return name + ":1";
     }
 
-    /** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
+    /** Returns the settings of the embedder {@link FakeModels#formatName}, which the cluster's fake embedder serves. */
+public static Map<String, String> createModelSettings(int dimensions) {
+ String prefix = "embedders." + FakeModels.formatName(dimensions) + ".";
+ return new TreeMap<>(Map.of(
+  prefix + "document_url", "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
+  prefix + "query_url", "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
+  prefix + "dimensions", String.valueOf(dimensions),
+  prefix + "send_dimensions", "true"));
+}
+
+/** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
     public void deleteQuarantinedReplicas(String name) {
         callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance())
                 .getReplicasList()

@@ -83,14 +83,14 @@ public final class ClusterOperator {
     }
 
     /** Starts an operation, such as one of {@code splits}, and returns its ID, or empty if the request failed. */
-    public Optional<String> tryStartOperation(String collection, Map<String, String> body) {
+    public Optional<String> tryStartOperation(String collection, Map<String, ?> body) {
         Reply reply = sendRequest("POST", "/v1/admin/" + collection, body);
         return reply.status() == 202
                 ? Optional.of(reply.parseTree().path("operation_id").asText())
                 : Optional.empty();
     }
 
-    public String startOperation(String collection, Map<String, String> body) {
+    public String startOperation(String collection, Map<String, ?> body) {
         return waitForValue(
                 "the start of " + collection + " " + body, RECOVERY_TIMEOUT, () -> tryStartOperation(collection, body));
     }

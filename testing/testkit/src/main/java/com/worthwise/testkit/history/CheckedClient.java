@@ -1,5 +1,6 @@
 package com.worthwise.testkit.history;
 
+import com.worthwise.testkit.check.FakeModels;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.SearchResponse;
@@ -143,7 +144,7 @@ public final class CheckedClient {
                         return Optional.empty();
                     }
                     SearchResponse response = reply.parseBody(SearchResponse.class);
-                    new SearchCheck(checker, probe, start, response).runChecks(dimensions);
+                    new SearchCheck(checker, probe, start, response).runChecks(FakeModels.parseDimensions(reply.parseTree().path("embedder").asText(), dimensions));
                     outcomeCounts.merge(response.partial() ? "search partial" : "search 200", 1L, Long::sum);
                     return Optional.of(response);
                 });

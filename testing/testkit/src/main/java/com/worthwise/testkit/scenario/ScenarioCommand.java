@@ -31,13 +31,13 @@ public final class ScenarioCommand implements ToolCommand {
             "hot-split", new HotSplit(),
             "large-search", new LargeSearch(),
             "fair-import", new FairImport(),
-            "resize", new Resize(),
+            "resize", new Resize(), "reembed", new Reembed(),
             "many-workspaces", new ManyWorkspaces()));
 
     @Parameters(
             paramLabel = "NAME",
             description =
-                    "delete-during-backlog, pause-and-replay, random-faults, hot-split, large-search, fair-import, resize or many-workspaces.")
+                    "delete-during-backlog, pause-and-replay, random-faults, hot-split, large-search, fair-import, resize, reembed or many-workspaces.")
     private String name = "";
 
     @Option(names = "--json", description = "Print the result as one JSON object, on the last line.")

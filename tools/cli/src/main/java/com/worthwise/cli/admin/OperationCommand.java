@@ -1,5 +1,6 @@
 package com.worthwise.cli.admin;
 
+import java.util.Locale;
 import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TerminalText;
@@ -38,7 +39,7 @@ public abstract class OperationCommand extends ClientCommand {
             operation = waitForOperation(
                     client.getAdmin(),
                     operationId,
-                    running -> progress.updateProgress(running.progress(), Objects.toString(running.detail(), "")));
+                    running -> progress.updateProgress(running.progress(), formatProgress(running)));
         }
         printResult(operation, () -> formatOperation(operation));
         return operation.isSucceeded()
@@ -68,7 +69,14 @@ public abstract class OperationCommand extends ClientCommand {
         }
     }
 
-    /** Returns the outcome of an operation that has ended. */
+    /** Returns the detail of a running operation, after its remaining time if it has an estimate. */
+static String formatProgress(Operation operation) {
+ Long seconds = operation.remainingSeconds();
+ return (seconds == null ? "" : String.format(Locale.ROOT, "%d:%02d:%02d left, ", seconds / 3600, seconds / 60 % 60, seconds % 60))
+   + Objects.toString(operation.detail(), "");
+}
+
+/** Returns the outcome of an operation that has ended. */
     public static String formatOperation(Operation operation) {
         Operation.Verification result = operation.result();
         if (result == null || !operation.isSucceeded()) {
@@ -157,4 +165,23 @@ public abstract class OperationCommand extends ClientCommand {
             return admin.startDrain(nodeName);
         }
     }
+
+
+@Command(name = "reembed", description = "Change the embedding model while the cluster serves.")
+public static final class Reembed extends OperationCommand {
+ @Option(names = "--embedder", paramLabel = "NAME", description = "default, or a NAME of the settings embedders.NAME.*.")
+ private @Nullable String embedder;
+
+ @Option(names = "--cancel", description = "End the running change, and return its partitions to the previous embedder.")
+ private boolean cancel;
+
+ @Option(names = "--max-chunks-per-second", paramLabel = "N", description = "For the whole cluster. Repeat the command to change it. Default: no limit.")
+ private @Nullable Integer maxChunksPerSecond;
+
+ @Override
+ String startOperation(AdminClient admin) {
+  if ((embedder != null) == cancel) { throw new IllegalArgumentException("give exactly one of --embedder and --cancel"); }
+  return embedder != null ? admin.startReembedding(embedder, maxChunksPerSecond) : admin.cancelReembedding(maxChunksPerSecond);
+ }
+}
 }

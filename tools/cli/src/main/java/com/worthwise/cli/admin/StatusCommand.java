@@ -51,7 +51,7 @@ public final class StatusCommand extends ClientCommand {
                     Objects.toString(operation.operationId(), ""),
                     Objects.toString(operation.kind(), ""),
                     Math.round(100 * operation.progress()) + "%",
-                    Objects.toString(operation.detail(), "")));
+                    OperationCommand.formatProgress(operation)));
         }
         List<List<String>> quarantined = new ArrayList<>(List.of(List.of("QUARANTINED_REPLICA", "NODE")));
         status.nodes()
@@ -66,7 +66,7 @@ public final class StatusCommand extends ClientCommand {
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
                 + formatClusterVersion(status)
-                + formatModelMismatches(status)
+                + formatEmbedders(status) + formatModelMismatches(status)
                 + (status.isHealthy()
                         ? "Healthy: every node is up and every replica serves."
                         : "Degraded: a node is not up or a replica does not serve.");
@@ -83,7 +83,13 @@ public final class StatusCommand extends ClientCommand {
                 + (finalizable ? ", which `worthwise upgrade finalize` can raise.\n" : ".\n");
     }
 
-    private static String formatModelMismatches(ClusterStatus status) {
+    /** Returns an empty string while every shard has the embedder {@code default}. */
+private static String formatEmbedders(ClusterStatus status) {
+ List<String> names = status.shards().stream().flatMap(shard -> Stream.ofNullable(shard.embedder())).distinct().sorted().toList();
+ return names.stream().allMatch("default"::equals) ? "" : "Vectors of embedder " + String.join(" and ", names) + ".\n";
+}
+
+private static String formatModelMismatches(ClusterStatus status) {
         return status.nodes().stream()
                 .filter(node -> node.modelMismatch() != null)
                 .map(node -> "Embedding has stopped on " + node.name() + ": " + node.modelMismatch() + "\n")

@@ -1,0 +1,289 @@
+package com.worthwise.system.topology;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.Map;
+import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.simulator.SimulatedDisk;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import org.junit.jupiter.api.parallel.Execution;
+import com.worthwise.testkit.check.FakeModels;
+import java.util.List;
+import com.worthwise.embedder.fake.FakeEmbedderHandler;
+import org.junit.jupiter.params.provider.ValueSource;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.runtime.settings.Settings;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.worthwise.client.model.Operation;
+import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.testkit.history.ApiConnection.Reply;
+
+/** Changes of the model under checked traffic, whose checks score every hit with the model that its response names. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReembeddingSimulationTest {
+    private static final int DIMENSIONS = 96;
+    private static final String EMBEDDER = FakeModels.formatName(DIMENSIONS);
+    private static final String SEARCH_URI = "/v1/workspaces/" + LoadedCluster.BUSY_WORKSPACE_ID + "/search";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"all=3", SimulatedCluster.SEPARATE_ROLES})
+    void continuesThroughSplitsErasureAndVerification(String topology) {
+        LoadedCluster test = createCluster(topology, Map.of());
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 400);
+        test.load.startTraffic();
+        long startNanos = test.cluster.getClock().getMonotonicNanos();
+        String operationId = startReembedding(test, 30);
+        Operation running = waitForProgress(test, operationId, 0.2);
+        long elapsedSeconds = (test.cluster.getClock().getMonotonicNanos() - startNanos) / 1_000_000_000;
+        assertThat(running.remainingSeconds()).isBetween(2 * elapsedSeconds, 8 * elapsedSeconds);
+        assertThat(countBackfilledChunks(test)).isLessThanOrEqualTo(30 * (elapsedSeconds + 3));
+
+        test.waitForSuccess(test.startSplit("vector"));
+        test.waitForSuccess(test.startSplit("log"));
+        test.waitForSuccess(test.operator.startOperation("compactions", Map.of()));
+        test.load.verifyStores(ClusterOperator.RECOVERY_TIMEOUT);
+        List<String> startKeys = listVectorShards(test).stream().map(ClusterStatus.Shard::startKey).toList();
+        assertThat(getOperation(test, operationId).progress()).isBetween(running.progress(), 0.9);
+
+        assertThat(startReembedding(test, 2000)).isEqualTo(operationId);
+        test.waitForSuccess(operationId);
+
+        assertThat(listVectorShards(test)).allMatch(shard -> EMBEDDER.equals(shard.embedder()));
+        assertThat(listVectorShards(test)).extracting(ClusterStatus.Shard::startKey).containsAll(startKeys);
+        assertNoOtherReplicaOnDisk(test);
+        assertThat(test.load.getOutcomeCounts().keySet()).noneMatch(outcome -> outcome.matches(".* (429|50.|partial)"));
+        test.checkPromises();
+    }
+
+    @Test
+    void namesTheEmbedderOfEachSearch() {
+        LoadedCluster test = createCluster(SimulatedCluster.SEPARATE_ROLES, Map.of());
+        float[] oldVector = FakeEmbedding.embedText("river", test.cluster.getDimensions());
+        float[] newVector = FakeEmbedding.embedText("river", DIMENSIONS);
+        assertThat(search(test, Map.of("vector", oldVector))).isEqualTo("200 default");
+        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER))).isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("query", "river", "embedder", "unknown"))).isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("query", "river", "embedder", "No Name"))).isEqualTo("400 invalid_request");
+
+        // Without traffic, the gateways keep their shard tables. The first search follows the switch at once.
+        String operationId = startReembedding(test, 1000);
+        waitForProgress(test, operationId, 1);
+        test.waitForStatus("the switch", status -> status.shards().stream().noneMatch(shard -> "default".equals(shard.embedder())));
+
+        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER))).isEqualTo("200 " + EMBEDDER);
+        assertThat(search(test, Map.of("query", "river"))).isEqualTo("200 " + EMBEDDER);
+        assertThat(search(test, Map.of("query", "river", "mode", "hybrid"))).isEqualTo("200 " + EMBEDDER);
+        assertThat(search(test, Map.of("query", "river", "mode", "keyword"))).isEqualTo("200 null");
+        assertThat(search(test, Map.of("vector", oldVector))).isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("vector", newVector))).isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("vector", oldVector, "embedder", EMBEDDER))).isEqualTo("400 invalid_request");
+    }
+
+    @Test
+    void cancellationReturnsSwitchedPartitions() {
+        LoadedCluster test = createCluster("all=3", Map.of("log.initial_partition_count", "6"));
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 300);
+        test.load.startTraffic();
+        assertThat(refuseReembedding(test, Map.of("cancel", true))).isEqualTo("no reembedding is running");
+        String operationId = startReembedding(test, 40);
+        test.waitForStatus("a switch", status -> status.shards().stream().anyMatch(shard -> EMBEDDER.equals(shard.embedder())));
+        assertThat(refuseReembedding(test, Map.of("embedder", "default"))).contains(operationId, "cancel it");
+
+        test.waitForSuccess(test.operator.startOperation("reembeddings", Map.of("cancel", true)));
+
+        assertThat(getOperation(test, operationId).state()).isEqualTo("failed");
+        assertThat(getOperation(test, operationId).detail()).startsWith("cancelled by");
+        assertThat(listVectorShards(test)).allMatch(shard -> "default".equals(shard.embedder()));
+        assertNoOtherReplicaOnDisk(test);
+        test.checkPromises();
+    }
+
+    @Test
+    void keepsItsProgressThroughACrashOfAllNodesALostNodeAndADrain() {
+        LoadedCluster test = createCluster("all=5", Map.of("store.flush_interval", "2s"));
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 600);
+        test.load.startTraffic();
+        String operationId = startReembedding(test, 40);
+        double progress = waitForProgress(test, operationId, 0.4).progress();
+
+        List<String> names = test.cluster.listNodes("vector");
+        names.forEach(test.cluster::killNode);
+        names.forEach(test.cluster::startNode);
+        test.operator.waitUntilHealthy();
+        List<ClusterStatus.Replica> replicas = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID).getFirst().replicas();
+        test.cluster.destroyNode(replicas.getFirst().node());
+        test.waitForSuccess(test.startDrain(replicas.getLast().node()));
+
+        assertThat(getOperation(test, operationId).progress()).isBetween(progress - 0.05, 0.99);
+        startReembedding(test, 2000);
+        test.waitForSuccess(operationId);
+        test.checkPromises();
+    }
+
+    /** Both models share a server that is saturated by the backfill, which is several times the bound of a backlog. */
+    @Test
+    void backfillYieldsToEdits() {
+        LoadedCluster test = createCluster("all=3", Map.of("backlog.max_chunks_per_workspace", "1500"));
+        for (int round = 0; round < 12; round++) {
+            test.load.addPages(test.load.getWorkspaces().get(round % 3), 150);
+            test.cluster.waitFor(Duration.ofSeconds(2));
+        }
+        test.operator.configureEmbedder(Map.of("max_inputs_per_second", 200));
+        test.load.startTraffic();
+        String operationId = test.operator.startOperation("reembeddings", Map.of("embedder", EMBEDDER));
+
+        long maxLagMillis = 0;
+        int sampleCount = 0;
+        for (; getOperation(test, operationId).progress() < 1 && sampleCount < 2000; sampleCount++) {
+            test.cluster.waitFor(Duration.ofMillis(200));
+            maxLagMillis = listVectorShards(test).stream().flatMap(shard -> shard.replicas().stream())
+                    .mapToLong(ClusterStatus.Replica::lagMs).reduce(maxLagMillis, Math::max);
+        }
+
+        test.waitForSuccess(operationId);
+        assertThat(sampleCount).isGreaterThan(150);
+        System.out.println("maxLagMillis=" + maxLagMillis + " sampleCount=" + sampleCount);
+assertThat(maxLagMillis).isLessThan(5000);
+        assertThat(test.load.getOutcomeCounts()).doesNotContainKey("write 429");
+        test.checkPromises();
+    }
+
+    @Test
+    void refusesToStartWithoutTheDiskOrTheSettings() {
+        LoadedCluster test = createCluster("all=3", SimulatedCluster.createModelSettings(8192));
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 600);
+        test.cluster.waitFor(Duration.ofSeconds(3));
+        assertThat(refuseReembedding(test, Map.of("embedder", "absent"))).contains("embedders.absent.document_url");
+        assertThat(refuseReembedding(test, Map.of())).contains("exactly one of");
+
+        String name = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID).getFirst().leader();
+        SimulatedDisk disk = test.cluster.getSimulation().getDisk(SimulatedCluster.getAddress(name));
+        disk.setTotalBytes(disk.getUsedBytes() + (8 << 20));
+        test.cluster.waitFor(Duration.ofSeconds(3));
+
+        assertThat(refuseReembedding(test, Map.of("embedder", "fake-8192"))).contains("node " + name + " lacks the disk space");
+    }
+
+    @Test
+    void bindsANameToItsModelAndNeedsNoDefaultEmbedderAfterwards() {
+        LoadedCluster test = createCluster("all=3", Map.of());
+        test.waitForSuccess(startReembedding(test, 1000));
+
+        test.cluster.changeSetting(EmbedderSettings.MODEL, "third");
+        restartNodes(test);
+        assertThat(refuseReembedding(test, Map.of("embedder", "default"))).contains("embedder.model=third", "is bound to embedder.model=fake");
+
+        test.cluster.changeSetting(EmbedderSettings.DOCUMENT_URL, "");
+        Setting<String> prefix = EmbedderSettings.selectSetting(EMBEDDER, EmbedderSettings.QUERY_PREFIX);
+        test.cluster.changeSetting(prefix, "query:");
+        restartNodes(test);
+        assertThat(test.operator.sendRequest("POST", SEARCH_URI, Map.of("query", "river")).parseTree().path("detail").asText())
+                .contains("model mismatch: " + prefix.key());
+
+        test.cluster.changeSetting(prefix, "");
+        restartNodes(test);
+        test.load.startTraffic();
+        test.cluster.waitFor(Duration.ofSeconds(5));
+        test.checkPromises();
+    }
+
+    /** The previous model is gone for good, and the server of the new one changes its model for a while. */
+    @Test
+    void replacesAFailedEmbedderAndWaitsWhileTheNewOneHasAnotherModel() {
+        String prefix = "embedders." + EMBEDDER + ".";
+        String url = "http://second:1" + FakeEmbedderHandler.DOCUMENT_PATH;
+        LoadedCluster test = createCluster("all=3", Map.of(prefix + "document_url", url, prefix + "query_url", url));
+        SimulatedNode server = test.cluster.getSimulation().startNode("second:1", Settings.DEFAULTS);
+        HttpHandler model = new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), DIMENSIONS);
+        server.setHttpHandler(model);
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 200);
+        test.load.startTraffic();
+        test.cluster.waitFor(Duration.ofSeconds(5));
+        test.cluster.getEmbedderNode().crash();
+        String operationId = startReembedding(test, 40);
+        waitForProgress(test, operationId, 0.2);
+
+        server.setHttpHandler(request -> model.handleRequest(new HttpRequest(request.method(), request.uri(), request.headers(),
+                new String(request.body(), UTF_8).replace("e", "a").replace("modal", "model").replace("dimansions", "dimensions").getBytes(UTF_8))));
+        test.operator.waitForValue("the mismatch", ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(getOperation(test, operationId)).filter(operation -> operation.detail().contains("model mismatch")));
+        server.setHttpHandler(model);
+
+        startReembedding(test, 1000);
+        test.waitForSuccess(operationId);
+        test.checkPromises();
+    }
+
+    private static LoadedCluster createCluster(String topology, Map<String, String> overrides) {
+        Map<String, String> settings = SimulatedCluster.createModelSettings(DIMENSIONS);
+        settings.putAll(overrides);
+        return new LoadedCluster(1, topology, settings);
+    }
+
+    private static String startReembedding(LoadedCluster test, int maxChunksPerSecond) {
+        return test.operator.startOperation("reembeddings", new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", maxChunksPerSecond)));
+    }
+
+    /** Returns the detail of the refusal. */
+    private static String refuseReembedding(LoadedCluster test, Map<String, ?> request) {
+        Reply reply = test.operator.sendRequest("POST", "/v1/admin/reembeddings", request);
+        assertThat(reply.status()).isEqualTo(400);
+        return reply.parseTree().path("detail").asText();
+    }
+
+    private static Operation getOperation(LoadedCluster test, String operationId) {
+        return test.operator.waitForValue(operationId, ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(test.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null)).filter(reply -> reply.status() == 200))
+                .parseBody(Operation.class);
+    }
+
+    private static Operation waitForProgress(LoadedCluster test, String operationId, double minProgress) {
+        return test.operator.waitForValue("progress " + minProgress, ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(getOperation(test, operationId)).filter(operation -> operation.progress() >= minProgress));
+    }
+
+    /** Returns the status, followed by the response's embedder or its error code. */
+    private static String search(LoadedCluster test, Map<String, ?> request) {
+        Reply reply = test.operator.sendRequest("POST", SEARCH_URI, request);
+        return reply.status() + " " + reply.parseTree().required(reply.status() == 200 ? "embedder" : "code").asText();
+    }
+
+    private static long countBackfilledChunks(LoadedCluster test) {
+        return test.cluster.listNodes("vector").stream()
+                .mapToLong(name -> (long) test.cluster.findProcess(name).getMeterRegistry()
+                        .get("worthwise.embedder.inputs").tag("pool", EMBEDDER + "/documents").counter().count())
+                .sum();
+    }
+
+    private static List<ClusterStatus.Shard> listVectorShards(LoadedCluster test) {
+        return test.listShards("vector", "");
+    }
+
+    private static void restartNodes(LoadedCluster test) {
+        for (String name : test.cluster.listNodes("vector")) {
+            test.cluster.stopNodes(List.of(name));
+            test.cluster.startNode(name);
+            test.cluster.waitFor(Duration.ofSeconds(2));
+            test.operator.waitUntilHealthy();
+        }
+    }
+
+    private static void assertNoOtherReplicaOnDisk(LoadedCluster test) {
+        List<ClusterStatus.Shard> shards = test.waitUntilSettled().shards();
+        for (String name : test.cluster.listNodes("vector")) {
+            long replicaCount = shards.stream().filter(shard -> !shard.store().equals("log"))
+                    .flatMap(shard -> shard.replicas().stream()).filter(replica -> replica.node().equals(name)).count();
+            assertThat(test.cluster.findProcess(name).getDisk().listDirectory("store")).hasSize((int) replicaCount);
+        }
+    }
+}
