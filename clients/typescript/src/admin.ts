@@ -48,7 +48,10 @@ export class AdminClient {
 
   /** Changes the cluster's model. Repeating the running request replaces its rate limit. */
   async startReembedding(embedder: string, maxChunksPerSecond?: number): Promise<string> {
-    return this.#startOperation("reembeddings", "idempotent_write", { embedder, max_chunks_per_second: maxChunksPerSecond });
+    return this.#startOperation("reembeddings", "idempotent_write", {
+      embedder,
+      max_chunks_per_second: maxChunksPerSecond,
+    });
   }
 
   /** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */

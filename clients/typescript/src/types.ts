@@ -153,6 +153,8 @@ export type SearchRequest = (
 ) & {
   top_k?: number;
   max_hits_per_document?: number;
+  /** The model of `vector`, by default `default`. */
+  embedder?: string;
   principals?: string[];
   filter?: Filter;
   document_ids?: string[];
@@ -189,6 +191,8 @@ export interface SearchResponse {
   hits: Hit[];
   freshness: Freshness;
   partial: boolean;
+  /** The model of the query and of all hits. Null in the mode keyword. */
+  embedder: string | null;
   explanation?: Explanation;
   /** The header `X-Request-Id`. */
   request_id?: string;

@@ -148,6 +148,7 @@ class SearchRequest(TypedDict, total=False):
     phrases: list[str]
     top_k: int
     max_hits_per_document: int
+    embedder: str
     principals: list[str]
     filter: Filter
     document_ids: list[str]
@@ -190,6 +191,7 @@ class SearchResponse(TypedDict):
     hits: list[Hit]
     freshness: Freshness
     partial: bool
+    embedder: str | None
     explanation: NotRequired[Explanation]
     # The headers X-Request-Id and Server-Timing, with the milliseconds of each phase. A proxy can remove them.
     request_id: NotRequired[str]

@@ -1,8 +1,8 @@
 package com.worthwise.client;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.worthwise.client.ApiRequest.encodeComponent;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.ApiKey;
 import com.worthwise.client.model.BackupStatus;
@@ -61,16 +61,16 @@ public final class AdminClient {
     }
 
     /** Changes the cluster's model. Repeating the running request changes its rate limit, which null removes. */
-public String startReembedding(String embedder, @Nullable Integer maxChunksPerSecond) {
- return startOperation("reembeddings", new ReembeddingRequest(embedder, null, maxChunksPerSecond), true);
-}
+    public String startReembedding(String embedder, @Nullable Integer maxChunksPerSecond) {
+        return startOperation("reembeddings", new ReembeddingRequest(embedder, null, maxChunksPerSecond), true);
+    }
 
-/** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */
-public String cancelReembedding(@Nullable Integer maxChunksPerSecond) {
- return startOperation("reembeddings", new ReembeddingRequest(null, true, maxChunksPerSecond), false);
-}
+    /** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */
+    public String cancelReembedding(@Nullable Integer maxChunksPerSecond) {
+        return startOperation("reembeddings", new ReembeddingRequest(null, true, maxChunksPerSecond), false);
+    }
 
-/** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
+    /** Raises the cluster version to the newest that the nodes support, and returns it once each uses it. */
     public int finalizeUpgrade() {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/upgrade/finalizations", Map.of(), null, true),
@@ -162,9 +162,12 @@ public String cancelReembedding(@Nullable Integer maxChunksPerSecond) {
     }
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
-record ReembeddingRequest(@Nullable String embedder, @Nullable Boolean cancel, @Nullable Integer maxChunksPerSecond) {}
+    record ReembeddingRequest(
+            @Nullable String embedder,
+            @Nullable Boolean cancel,
+            @Nullable Integer maxChunksPerSecond) {}
 
-private String startOperation(String collection, Object body, boolean idempotent) {
+    private String startOperation(String collection, Object body, boolean idempotent) {
         return gateways.sendRequest(
                         ApiRequest.ofWrite("POST", "/v1/admin/" + collection, body, null, idempotent),
                         StartedOperation.class)

@@ -241,6 +241,7 @@ public final class WorthwiseClient implements AutoCloseable {
                 body.hits(),
                 body.freshness(),
                 body.partial(),
+                body.embedder(),
                 body.explanation(),
                 attempt.findRequestId(),
                 TraceHeaders.parseServerTiming(

@@ -71,7 +71,7 @@ public final class WorthwiseMain {
             OperationCommand.Split.class,
             OperationCommand.Verify.class,
             OperationCommand.Drain.class,
-OperationCommand.Reembed.class,
+            OperationCommand.Reembed.class,
             OperationCommand.Compact.class,
             UpgradeCommand.class,
             TopCommand.class,

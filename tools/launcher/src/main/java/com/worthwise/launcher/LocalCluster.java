@@ -111,10 +111,10 @@ public final class LocalCluster {
     }
 
     public Path getDataDirectory(String name) {
-return ProcessCommands.resolveDataDirectory(directory, name);
-}
+        return ProcessCommands.resolveDataDirectory(directory, name);
+    }
 
-public Path getLogFile(String name) {
+    public Path getLogFile(String name) {
         return processes.resolveLogFile(name);
     }
 

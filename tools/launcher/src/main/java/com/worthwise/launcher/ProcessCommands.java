@@ -155,24 +155,28 @@ final class ProcessCommands {
         settings.put("cluster.expected_node_count", Integer.toString(layout.initialNodeCount()));
         // A given document URL is also the default for queries: both must come from one model.
         addFakeEmbedder("embedder.", settings);
-for (String key : layout.settings().keySet()) {
- String prefix = key.substring(0, key.lastIndexOf('.') + 1);
- if (prefix.startsWith("embedders.") && addFakeEmbedder(prefix, settings)) { settings.put(prefix + "send_dimensions", "true"); }
-}
+        for (String key : layout.settings().keySet()) {
+            String prefix = key.substring(0, key.lastIndexOf('.') + 1);
+            if (prefix.startsWith("embedders.") && addFakeEmbedder(prefix, settings)) {
+                settings.put(prefix + "send_dimensions", "true");
+            }
+        }
         settings.putAll(layout.settings());
         settings.put(SECRET_FILE_KEY, resolveSecretFile(directory, layout).toString());
         return settings;
     }
 
     /** Returns false, and adds nothing, if the embedder whose keys start with {@code prefix} has a URL of its own. */
-private boolean addFakeEmbedder(String prefix, Map<String, String> settings) {
- if (layout.settings().containsKey(prefix + "document_url")) { return false; }
- settings.put(prefix + "document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
- settings.put(prefix + "query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
- return true;
-}
+    private boolean addFakeEmbedder(String prefix, Map<String, String> settings) {
+        if (layout.settings().containsKey(prefix + "document_url")) {
+            return false;
+        }
+        settings.put(prefix + "document_url", layout.formatEmbedderUrl() + "/documents/v1/embeddings");
+        settings.put(prefix + "query_url", layout.formatEmbedderUrl() + "/queries/v1/embeddings");
+        return true;
+    }
 
-private static String formatSettings(Map<String, String> values) {
+    private static String formatSettings(Map<String, String> values) {
         Properties settings = new Properties();
         settings.putAll(values);
         StringWriter text = new StringWriter();

@@ -42,7 +42,8 @@ public record ClusterStatus(
             long epoch,
             @Nullable String startKey,
             @Nullable String endKey,
-            @Nullable String leader, @Nullable String embedder,
+            @Nullable String leader,
+            @Nullable String embedder,
             List<Replica> replicas) {}
 
     /**

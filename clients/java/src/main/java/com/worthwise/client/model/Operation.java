@@ -10,7 +10,8 @@ public record Operation(
         @Nullable String kind,
         String state,
         @Nullable String detail,
-        double progress, @Nullable Long remainingSeconds,
+        double progress,
+        @Nullable Long remainingSeconds,
         @Nullable Verification result) {
     /** A document with {@code chunkCount} chunks that the embedder refuses in every form. */
     public record RejectedDocument(String workspaceId, String documentId, int chunkCount) {}

@@ -23,7 +23,8 @@ public record SearchRequest(
         @Nullable List<String> phrases,
         @Nullable List<String> documentIds,
         @Nullable Integer contextChunks,
-        @Nullable String explainDocumentId) {
+        @Nullable String explainDocumentId,
+        @Nullable String embedder) {
     public static SearchRequest ofQuery(String query) {
         Fields fields = new Fields();
         fields.query = query;
@@ -92,11 +93,17 @@ public record SearchRequest(
         return copyRequest(fields -> fields.explainDocumentId = documentId);
     }
 
+    /** Names the model of the request's vector. The search fails with {@code embedder_mismatch} if the workspace uses another. */
+    public SearchRequest withEmbedder(String embedder) {
+        return copyRequest(fields -> fields.embedder = embedder);
+    }
+
     private SearchRequest copyRequest(Consumer<Fields> change) {
         Fields fields = new Fields();
         fields.query = query;
         fields.vector = vector;
         fields.topK = topK;
+        fields.embedder = embedder;
         fields.principals = principals;
         fields.filter = filter;
         fields.minVersion = minVersion;
@@ -127,6 +134,7 @@ public record SearchRequest(
         private @Nullable List<String> documentIds;
         private @Nullable Integer contextChunks;
         private @Nullable String explainDocumentId;
+        private @Nullable String embedder;
 
         SearchRequest createRequest() {
             return new SearchRequest(
@@ -143,7 +151,8 @@ public record SearchRequest(
                     phrases,
                     documentIds,
                     contextChunks,
-                    explainDocumentId);
+                    explainDocumentId,
+                    embedder);
         }
     }
 }

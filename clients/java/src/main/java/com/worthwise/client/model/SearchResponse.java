@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a search.
  *
  * @param partial true if a shard did not answer in time, or dropped candidates could not be replaced
+ * @param embedder the model of the query and of all hits, or null in the mode keyword
  * @param requestId the header {@code X-Request-Id}, by which the gateway logs a slow search
  * @param serverTiming the header {@code Server-Timing}: the milliseconds of each phase
  */
@@ -18,11 +19,12 @@ public record SearchResponse(
         List<Hit> hits,
         Freshness freshness,
         boolean partial,
+        @Nullable String embedder,
         @Nullable Explanation explanation,
         @Nullable String requestId,
         @Nullable Map<String, Double> serverTiming) {
     public SearchResponse(List<Hit> hits, Freshness freshness, boolean partial) {
-        this(hits, freshness, partial, null, null, null);
+        this(hits, freshness, partial, null, null, null, null);
     }
 
     @JsonInclude(JsonInclude.Include.NON_NULL)

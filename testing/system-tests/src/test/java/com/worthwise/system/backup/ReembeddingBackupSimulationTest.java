@@ -1,25 +1,22 @@
 package com.worthwise.system.backup;
 
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.Map;
-import org.junit.jupiter.api.parallel.Execution;
-import com.worthwise.testkit.check.FakeModels;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
+import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
-import com.worthwise.client.model.RestoreRequest;
-import org.junit.jupiter.api.parallel.ExecutionMode;
+import com.worthwise.testkit.check.FakeModels;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.worthwise.client.model.Operation;
-import com.worthwise.client.model.ClusterStatus;
-import com.worthwise.testkit.history.ApiConnection.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Restore points from before, during and after a change of the model. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -29,7 +26,8 @@ class ReembeddingBackupSimulationTest {
     private static final int WORKSPACE_COUNT = 8;
 
     private final SimulatedObjectStore bucket = new SimulatedObjectStore();
-    private final BackupCluster source = createCluster(1, "backup.url", BackupCluster.URL, "log.initial_partition_count", "6");
+    private final BackupCluster source =
+            createCluster(1, "backup.url", BackupCluster.URL, "log.initial_partition_count", "6");
 
     ReembeddingBackupSimulationTest() {
         IntStream.range(0, WORKSPACE_COUNT).forEach(index -> source.putPages("w" + index, 10));
@@ -39,7 +37,9 @@ class ReembeddingBackupSimulationTest {
     void restoresEachPartitionWithTheEmbedderThatItHad() {
         source.flushBackup();
         source.startOperation("reembeddings", Map.of("embedder", EMBEDDER, "max_chunks_per_second", 20));
-        source.operator.waitForValue("a switch with pages", BackupCluster.TIMEOUT,
+        source.operator.waitForValue(
+                "a switch with pages",
+                BackupCluster.TIMEOUT,
                 () -> Optional.of(listEmbedders(source)).filter(embedders -> embedders.contains(EMBEDDER)));
         source.startOperation("reembeddings", Map.of("embedder", EMBEDDER, "max_chunks_per_second", 1));
         source.cluster.waitFor(Duration.ofSeconds(5));
@@ -48,7 +48,8 @@ class ReembeddingBackupSimulationTest {
         assertThat(embedders).contains("default", EMBEDDER);
 
         BackupCluster target = createCluster(2);
-        assertThat(target.restoreBackup(RestoreRequest.ofCluster(BackupCluster.URL, null, false))).contains("run `worthwise reembed` to continue");
+        assertThat(target.restoreBackup(RestoreRequest.ofCluster(BackupCluster.URL, null, false)))
+                .contains("run `worthwise reembed` to continue");
 
         assertThat(listEmbedders(target)).isEqualTo(embedders);
         assertThat(target.countEmbeddedChunks()).isZero();
@@ -63,7 +64,8 @@ class ReembeddingBackupSimulationTest {
         source.requireOutcome("succeeded", "reembeddings", Map.of("embedder", EMBEDDER));
         source.flushBackup();
 
-        assertThat(new BackupCluster(2, "all=3", bucket).requireOutcome("failed", "restores", RestoreRequest.ofCluster(BackupCluster.URL, null, false)))
+        assertThat(new BackupCluster(2, "all=3", bucket)
+                        .requireOutcome("failed", "restores", RestoreRequest.ofCluster(BackupCluster.URL, null, false)))
                 .contains("embedders." + EMBEDDER + ".dimensions=96", "no such embedder");
         BackupCluster target = createCluster(3, "embedder.document_url", "");
         target.restoreBackup(RestoreRequest.ofCluster(BackupCluster.URL, null, false));
@@ -81,20 +83,29 @@ class ReembeddingBackupSimulationTest {
 
     private BackupCluster createCluster(long seed, String... keysAndValues) {
         List<String> settings = new ArrayList<>(List.of(keysAndValues));
-        SimulatedCluster.createModelSettings(DIMENSIONS).forEach((key, value) -> Collections.addAll(settings, key, value));
+        SimulatedCluster.createModelSettings(DIMENSIONS)
+                .forEach((key, value) -> Collections.addAll(settings, key, value));
         return new BackupCluster(seed, "all=3", bucket, settings.toArray(String[]::new));
     }
 
     /** Searches each workspace for one of its chunks, checks the hit, and returns the embedders of the responses. */
     private static List<String> listEmbedders(BackupCluster cluster) {
         cluster.waitUntilEmbedded();
-        return IntStream.range(0, WORKSPACE_COUNT).mapToObj(index -> {
-            String uri = "/v1/workspaces/w" + index;
-            String text = cluster.requireSuccess("GET", uri + "/documents/page-3", null).path("chunks").path(0).path("text").asText();
-            JsonNode response = cluster.requireSuccess("POST", uri + "/search", Map.of("query", text));
-            assertThat(response.path("hits").path(0).path("document_id").asText()).isEqualTo("page-3");
-            assertThat(response.path("hits").path(0).path("score").asDouble()).isGreaterThan(0.98);
-            return response.path("embedder").asText();
-        }).toList();
+        return IntStream.range(0, WORKSPACE_COUNT)
+                .mapToObj(index -> {
+                    String uri = "/v1/workspaces/w" + index;
+                    String text = cluster.requireSuccess("GET", uri + "/documents/page-3", null)
+                            .path("chunks")
+                            .path(0)
+                            .path("text")
+                            .asText();
+                    JsonNode response = cluster.requireSuccess("POST", uri + "/search", Map.of("query", text));
+                    assertThat(response.path("hits").path(0).path("document_id").asText())
+                            .isEqualTo("page-3");
+                    assertThat(response.path("hits").path(0).path("score").asDouble())
+                            .isGreaterThan(0.98);
+                    return response.path("embedder").asText();
+                })
+                .toList();
     }
 }

@@ -76,12 +76,7 @@ final class ReloadTest {
     @Test
     void appliesTheEmbedderKeyAndReloadableSettingsTogetherOrNotAtAll() throws Exception {
         List<String> receivedKeys = new CopyOnWriteArrayList<>();
-        HttpServer embedder = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            receivedKeys.add(exchange.getRequestHeaders().getFirst("Authorization"));
-            exchange.sendResponseHeaders(401, -1);
-            exchange.close();
-        });
-        embedder.start();
+        HttpServer embedder = startRefusingEmbedder(receivedKeys);
         Path keyFile = Files.writeString(directory.resolve("key"), "first\n");
         ClusterSpec spec = ClusterSpec.parseNodes("all=1")
                 .withSetting("embedder.api_key_file", keyFile.toString())
@@ -122,6 +117,59 @@ final class ReloadTest {
         } finally {
             embedder.stop(0);
         }
+    }
+
+    @Test
+    void appliesTheKeyOfANamedEmbedder() throws Exception {
+        List<String> receivedKeys = new CopyOnWriteArrayList<>();
+        HttpServer embedder = startRefusingEmbedder(receivedKeys);
+        Path keyFile = Files.writeString(directory.resolve("key"), "first\n");
+        ClusterSpec spec = ClusterSpec.parseNodes("all=1")
+                .withSetting("embedder.document_url", "")
+                .withSetting("embedders.next.api_key_file", keyFile.toString())
+                .withSetting(
+                        "embedders.next.document_url",
+                        "http://127.0.0.1:" + embedder.getAddress().getPort() + "/embeddings");
+        try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec);
+                WorthwiseClient client = temporary
+                        .getCluster()
+                        .readClusterFile()
+                        .createClientBuilder()
+                        .setRetryTimeout(Duration.ZERO)
+                        .build()) {
+            LocalCluster cluster = temporary.getCluster();
+            Path configFile = cluster.getDirectory().resolve("config/node-1.properties");
+            Path secondFile = Files.writeString(directory.resolve("second-key"), "second\n");
+            assertThatThrownBy(() -> client.searchWorkspace("w", SearchRequest.ofQuery("one")))
+                    .hasMessageContaining("401");
+            assertThat(receivedKeys).containsOnly("Bearer first");
+
+            Files.writeString(
+                    configFile,
+                    Files.readString(configFile).replace(keyFile.toString(), secondFile.toString())
+                            + "\nembedders.later.dimensions=8\n");
+            assertThat(reloadNode(cluster, "node-1")).contains("changedKeys=[embedders.next.api_key_file]");
+
+            assertThatThrownBy(() -> client.searchWorkspace("w", SearchRequest.ofQuery("two")))
+                    .hasMessageContaining("401");
+            assertThat(receivedKeys).last().isEqualTo("Bearer second");
+            assertThat(cluster.getLogFile("node-1"))
+                    .content()
+                    .contains("only after a restart: keys=[embedders.later.dimensions]");
+        } finally {
+            embedder.stop(0);
+        }
+    }
+
+    /** Starts a server that adds the key of each request to {@code receivedKeys}, and answers 401. */
+    private static HttpServer startRefusingEmbedder(List<String> receivedKeys) throws IOException {
+        HttpServer embedder = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            receivedKeys.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(401, -1);
+            exchange.close();
+        });
+        embedder.start();
+        return embedder;
     }
 
     private static long countShards(WorthwiseClient client) {

@@ -1,9 +1,8 @@
 package com.worthwise.system.simulation;
 
-import com.worthwise.client.model.Operation;
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.client.model.Operation;
 import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.FaultKind;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,43 +58,53 @@ class RandomFaultsSimulationTest {
     }
 
     static LongStream listReembeddingSeeds() {
-return SimulationSeeds.listSeeds(8);
-}
+        return SimulationSeeds.listSeeds(8);
+    }
 
-@ParameterizedTest(name = "seed {0}")
-@MethodSource("listReembeddingSeeds")
-void keepsEveryPromiseWhileTheModelChanges(long seed) {
- Map<String, String> settings = SimulatedCluster.createModelSettings(96);
- settings.putAll(SimulatedCluster.createModelSettings(40));
- runSeed(seed, settings, (cluster, faults) -> {
-  SplittableRandom random = new SplittableRandom(seed);
-  ClusterOperator operator = cluster.getOperator();
-  for (int round = 0; round < 8; round++) {
-   // The cluster refuses a second embedder during a change, and a cancellation outside one.
-   Map<String, Object> request = new TreeMap<>(Map.of("max_chunks_per_second", 50 + random.nextInt(200)));
-   if (round > 0 && random.nextInt(4) == 0) { request.put("cancel", true); } else { request.put("embedder", List.of("fake-96", "fake-40", "default").get(round % 3)); }
-   operator.tryStartOperation("reembeddings", request);
-   faults.injectFaults(Duration.ofSeconds(8));
-  }
-  operator.tryStartOperation("reembeddings", Map.of("cancel", true));
-  Operation last = operator.waitForOperation(operator.startOperation("reembeddings", Map.of("embedder", "fake-96")), ClusterOperator.RECOVERY_TIMEOUT);
-  assertThat(last.isSucceeded()).as("%s", last).isTrue();
-  assertThat(operator.waitUntilHealthy().shards()).filteredOn(shard -> shard.store().equals("vector")).allMatch(shard -> "fake-96".equals(shard.embedder()));
- });
-}
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listReembeddingSeeds")
+    void keepsEveryPromiseWhileTheModelChanges(long seed) {
+        Map<String, String> settings = SimulatedCluster.createModelSettings(96);
+        settings.putAll(SimulatedCluster.createModelSettings(40));
+        runSeed(seed, settings, (cluster, faults) -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            ClusterOperator operator = cluster.getOperator();
+            for (int round = 0; round < 8; round++) {
+                // The cluster refuses a second embedder during a change, and a cancellation outside one.
+                Map<String, Object> request = new TreeMap<>(Map.of("max_chunks_per_second", 50 + random.nextInt(200)));
+                if (round > 0 && random.nextInt(4) == 0) {
+                    request.put("cancel", true);
+                } else {
+                    request.put(
+                            "embedder", List.of("fake-96", "fake-40", "default").get(round % 3));
+                }
+                operator.tryStartOperation("reembeddings", request);
+                faults.injectFaults(Duration.ofSeconds(8));
+            }
+            operator.tryStartOperation("reembeddings", Map.of("cancel", true));
+            Operation last = operator.waitForOperation(
+                    operator.startOperation("reembeddings", Map.of("embedder", "fake-96")),
+                    ClusterOperator.RECOVERY_TIMEOUT);
+            assertThat(last.isSucceeded()).as("%s", last).isTrue();
+            assertThat(operator.waitUntilHealthy().shards())
+                    .filteredOn(shard -> shard.store().equals("vector"))
+                    .allMatch(shard -> "fake-96".equals(shard.embedder()));
+        });
+    }
 
-@Test
+    @Test
     void repeatsRunForEqualSeed() {
         assertThat(runSeed(3, Duration.ofSeconds(30), Map.of()))
                 .isEqualTo(runSeed(3, Duration.ofSeconds(30), Map.of()));
     }
 
     private static long runSeed(long seed, Duration faultDuration, Map<String, String> overrides) {
-return runSeed(seed, overrides, (_, faults) -> faults.injectFaults(faultDuration));
-}
+        return runSeed(seed, overrides, (_, faults) -> faults.injectFaults(faultDuration));
+    }
 
-/** Returns the trace hash of the run. {@code scenario} runs while the traffic does. */
-private static long runSeed(long seed, Map<String, String> overrides, BiConsumer<SimulatedCluster, RandomFaults> scenario) {
+    /** Returns the trace hash of the run. {@code scenario} runs while the traffic does. */
+    private static long runSeed(
+            long seed, Map<String, String> overrides, BiConsumer<SimulatedCluster, RandomFaults> scenario) {
         SplittableRandom random = new SplittableRandom(seed);
         // A repair delay below the longest fault makes replicas move to other nodes.
         Map<String, String> settings = new TreeMap<>(Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s"));
@@ -119,7 +129,7 @@ private static long runSeed(long seed, Map<String, String> overrides, BiConsumer
                         "seed " + seed + " at " + cluster.getSimulation().getNowNanos() / 1_000_000 + " ms: " + event));
 
         load.startTraffic();
-scenario.accept(cluster, faults);
+        scenario.accept(cluster, faults);
         cluster.getOperator().waitUntilHealthy();
         cluster.waitFor(Duration.ofSeconds(2));
         load.stopTraffic();

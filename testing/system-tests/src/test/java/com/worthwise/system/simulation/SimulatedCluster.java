@@ -1,6 +1,5 @@
 package com.worthwise.system.simulation;
 
-import com.worthwise.testkit.check.FakeModels;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -27,6 +26,7 @@ import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.simulator.Simulation;
+import com.worthwise.testkit.check.FakeModels;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.TestCluster;
 import com.worthwise.testkit.history.ApiConnection;
@@ -136,16 +136,20 @@ public final class SimulatedCluster implements TestCluster {
     }
 
     /** Returns the settings of the embedder {@link FakeModels#formatName}, which the cluster's fake embedder serves. */
-public static Map<String, String> createModelSettings(int dimensions) {
- String prefix = "embedders." + FakeModels.formatName(dimensions) + ".";
- return new TreeMap<>(Map.of(
-  prefix + "document_url", "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
-  prefix + "query_url", "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
-  prefix + "dimensions", String.valueOf(dimensions),
-  prefix + "send_dimensions", "true"));
-}
+    public static Map<String, String> createModelSettings(int dimensions) {
+        String prefix = "embedders." + FakeModels.formatName(dimensions) + ".";
+        return new TreeMap<>(Map.of(
+                prefix + "document_url",
+                "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
+                prefix + "query_url",
+                "http://embedder:1" + FakeEmbedderHandler.QUERY_PATH,
+                prefix + "dimensions",
+                String.valueOf(dimensions),
+                prefix + "send_dimensions",
+                "true"));
+    }
 
-/** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
+    /** Deletes the quarantined replicas of the running log node {@code name}, as an operator does. */
     public void deleteQuarantinedReplicas(String name) {
         callNode(name, ConsensusMethods.MANAGE_QUARANTINE, QuarantineRequest.getDefaultInstance())
                 .getReplicasList()

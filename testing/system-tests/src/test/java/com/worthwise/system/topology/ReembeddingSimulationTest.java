@@ -1,32 +1,33 @@
 package com.worthwise.system.topology;
 
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.Map;
-import com.worthwise.testkit.fault.ClusterOperator;
-import com.worthwise.runtime.http.HttpHandler;
-import com.worthwise.simulator.SimulatedDisk;
-import java.util.TreeMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.worthwise.embedder.fake.FakeEmbedding;
-import org.junit.jupiter.api.parallel.Execution;
-import com.worthwise.testkit.check.FakeModels;
-import java.util.List;
-import com.worthwise.embedder.fake.FakeEmbedderHandler;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.worthwise.runtime.settings.Setting;
-import com.worthwise.runtime.http.HttpRequest;
-import com.worthwise.system.simulation.SimulatedCluster;
-import com.worthwise.simulator.SimulatedNode;
-import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.runtime.settings.Settings;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.worthwise.client.model.Operation;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
+import com.worthwise.embedder.EmbedderSettings;
+import com.worthwise.embedder.fake.FakeEmbedderHandler;
+import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.settings.Setting;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.check.FakeModels;
+import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the model under checked traffic, whose checks score every hit with the model that its response names. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -52,14 +53,18 @@ class ReembeddingSimulationTest {
         test.waitForSuccess(test.startSplit("log"));
         test.waitForSuccess(test.operator.startOperation("compactions", Map.of()));
         test.load.verifyStores(ClusterOperator.RECOVERY_TIMEOUT);
-        List<String> startKeys = listVectorShards(test).stream().map(ClusterStatus.Shard::startKey).toList();
+        List<String> startKeys = listVectorShards(test).stream()
+                .map(ClusterStatus.Shard::startKey)
+                .toList();
         assertThat(getOperation(test, operationId).progress()).isBetween(running.progress(), 0.9);
 
         assertThat(startReembedding(test, 2000)).isEqualTo(operationId);
         test.waitForSuccess(operationId);
 
         assertThat(listVectorShards(test)).allMatch(shard -> EMBEDDER.equals(shard.embedder()));
-        assertThat(listVectorShards(test)).extracting(ClusterStatus.Shard::startKey).containsAll(startKeys);
+        assertThat(listVectorShards(test))
+                .extracting(ClusterStatus.Shard::startKey)
+                .containsAll(startKeys);
         assertNoOtherReplicaOnDisk(test);
         assertThat(test.load.getOutcomeCounts().keySet()).noneMatch(outcome -> outcome.matches(".* (429|50.|partial)"));
         test.checkPromises();
@@ -71,22 +76,29 @@ class ReembeddingSimulationTest {
         float[] oldVector = FakeEmbedding.embedText("river", test.cluster.getDimensions());
         float[] newVector = FakeEmbedding.embedText("river", DIMENSIONS);
         assertThat(search(test, Map.of("vector", oldVector))).isEqualTo("200 default");
-        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER))).isEqualTo("409 embedder_mismatch");
-        assertThat(search(test, Map.of("query", "river", "embedder", "unknown"))).isEqualTo("409 embedder_mismatch");
-        assertThat(search(test, Map.of("query", "river", "embedder", "No Name"))).isEqualTo("400 invalid_request");
+        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER)))
+                .isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("query", "river", "embedder", "unknown")))
+                .isEqualTo("409 embedder_mismatch");
+        assertThat(search(test, Map.of("query", "river", "embedder", "No Name")))
+                .isEqualTo("400 invalid_request");
 
         // Without traffic, the gateways keep their shard tables. The first search follows the switch at once.
         String operationId = startReembedding(test, 1000);
         waitForProgress(test, operationId, 1);
-        test.waitForStatus("the switch", status -> status.shards().stream().noneMatch(shard -> "default".equals(shard.embedder())));
+        test.waitForStatus(
+                "the switch",
+                status -> status.shards().stream().noneMatch(shard -> "default".equals(shard.embedder())));
 
-        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER))).isEqualTo("200 " + EMBEDDER);
+        assertThat(search(test, Map.of("vector", newVector, "embedder", EMBEDDER)))
+                .isEqualTo("200 " + EMBEDDER);
         assertThat(search(test, Map.of("query", "river"))).isEqualTo("200 " + EMBEDDER);
         assertThat(search(test, Map.of("query", "river", "mode", "hybrid"))).isEqualTo("200 " + EMBEDDER);
         assertThat(search(test, Map.of("query", "river", "mode", "keyword"))).isEqualTo("200 null");
         assertThat(search(test, Map.of("vector", oldVector))).isEqualTo("409 embedder_mismatch");
         assertThat(search(test, Map.of("vector", newVector))).isEqualTo("409 embedder_mismatch");
-        assertThat(search(test, Map.of("vector", oldVector, "embedder", EMBEDDER))).isEqualTo("400 invalid_request");
+        assertThat(search(test, Map.of("vector", oldVector, "embedder", EMBEDDER)))
+                .isEqualTo("400 invalid_request");
     }
 
     @Test
@@ -96,7 +108,8 @@ class ReembeddingSimulationTest {
         test.load.startTraffic();
         assertThat(refuseReembedding(test, Map.of("cancel", true))).isEqualTo("no reembedding is running");
         String operationId = startReembedding(test, 40);
-        test.waitForStatus("a switch", status -> status.shards().stream().anyMatch(shard -> EMBEDDER.equals(shard.embedder())));
+        test.waitForStatus(
+                "a switch", status -> status.shards().stream().anyMatch(shard -> EMBEDDER.equals(shard.embedder())));
         assertThat(refuseReembedding(test, Map.of("embedder", "default"))).contains(operationId, "cancel it");
 
         test.waitForSuccess(test.operator.startOperation("reembeddings", Map.of("cancel", true)));
@@ -120,7 +133,9 @@ class ReembeddingSimulationTest {
         names.forEach(test.cluster::killNode);
         names.forEach(test.cluster::startNode);
         test.operator.waitUntilHealthy();
-        List<ClusterStatus.Replica> replicas = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID).getFirst().replicas();
+        List<ClusterStatus.Replica> replicas = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID)
+                .getFirst()
+                .replicas();
         test.cluster.destroyNode(replicas.getFirst().node());
         test.waitForSuccess(test.startDrain(replicas.getLast().node()));
 
@@ -146,14 +161,16 @@ class ReembeddingSimulationTest {
         int sampleCount = 0;
         for (; getOperation(test, operationId).progress() < 1 && sampleCount < 2000; sampleCount++) {
             test.cluster.waitFor(Duration.ofMillis(200));
-            maxLagMillis = listVectorShards(test).stream().flatMap(shard -> shard.replicas().stream())
-                    .mapToLong(ClusterStatus.Replica::lagMs).reduce(maxLagMillis, Math::max);
+            maxLagMillis = listVectorShards(test).stream()
+                    .flatMap(shard -> shard.replicas().stream())
+                    .mapToLong(ClusterStatus.Replica::lagMs)
+                    .reduce(maxLagMillis, Math::max);
         }
 
         test.waitForSuccess(operationId);
         assertThat(sampleCount).isGreaterThan(150);
-        System.out.println("maxLagMillis=" + maxLagMillis + " sampleCount=" + sampleCount);
-assertThat(maxLagMillis).isLessThan(5000);
+
+        assertThat(maxLagMillis).isLessThan(5000);
         assertThat(test.load.getOutcomeCounts()).doesNotContainKey("write 429");
         test.checkPromises();
     }
@@ -166,12 +183,15 @@ assertThat(maxLagMillis).isLessThan(5000);
         assertThat(refuseReembedding(test, Map.of("embedder", "absent"))).contains("embedders.absent.document_url");
         assertThat(refuseReembedding(test, Map.of())).contains("exactly one of");
 
-        String name = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID).getFirst().leader();
+        String name = test.listShards("vector", LoadedCluster.BUSY_WORKSPACE_ID)
+                .getFirst()
+                .leader();
         SimulatedDisk disk = test.cluster.getSimulation().getDisk(SimulatedCluster.getAddress(name));
         disk.setTotalBytes(disk.getUsedBytes() + (8 << 20));
         test.cluster.waitFor(Duration.ofSeconds(3));
 
-        assertThat(refuseReembedding(test, Map.of("embedder", "fake-8192"))).contains("node " + name + " lacks the disk space");
+        assertThat(refuseReembedding(test, Map.of("embedder", "fake-8192")))
+                .contains("node " + name + " lacks the disk space");
     }
 
     @Test
@@ -181,13 +201,18 @@ assertThat(maxLagMillis).isLessThan(5000);
 
         test.cluster.changeSetting(EmbedderSettings.MODEL, "third");
         restartNodes(test);
-        assertThat(refuseReembedding(test, Map.of("embedder", "default"))).contains("embedder.model=third", "is bound to embedder.model=fake");
+        assertThat(refuseReembedding(test, Map.of("embedder", "default")))
+                .contains("embedder.model=third", "is bound to embedder.model=fake");
 
         test.cluster.changeSetting(EmbedderSettings.DOCUMENT_URL, "");
         Setting<String> prefix = EmbedderSettings.selectSetting(EMBEDDER, EmbedderSettings.QUERY_PREFIX);
         test.cluster.changeSetting(prefix, "query:");
         restartNodes(test);
-        assertThat(test.operator.sendRequest("POST", SEARCH_URI, Map.of("query", "river")).parseTree().path("detail").asText())
+        assertThat(test.operator
+                        .sendRequest("POST", SEARCH_URI, Map.of("query", "river"))
+                        .parseTree()
+                        .path("detail")
+                        .asText())
                 .contains("model mismatch: " + prefix.key());
 
         test.cluster.changeSetting(prefix, "");
@@ -213,10 +238,20 @@ assertThat(maxLagMillis).isLessThan(5000);
         String operationId = startReembedding(test, 40);
         waitForProgress(test, operationId, 0.2);
 
-        server.setHttpHandler(request -> model.handleRequest(new HttpRequest(request.method(), request.uri(), request.headers(),
-                new String(request.body(), UTF_8).replace("e", "a").replace("modal", "model").replace("dimansions", "dimensions").getBytes(UTF_8))));
-        test.operator.waitForValue("the mismatch", ClusterOperator.RECOVERY_TIMEOUT,
-                () -> Optional.of(getOperation(test, operationId)).filter(operation -> operation.detail().contains("model mismatch")));
+        server.setHttpHandler(request -> model.handleRequest(new HttpRequest(
+                request.method(),
+                request.uri(),
+                request.headers(),
+                new String(request.body(), UTF_8)
+                        .replace("e", "a")
+                        .replace("modal", "model")
+                        .replace("dimansions", "dimensions")
+                        .getBytes(UTF_8))));
+        test.operator.waitForValue(
+                "the mismatch",
+                ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(getOperation(test, operationId))
+                        .filter(operation -> operation.detail().contains("model mismatch")));
         server.setHttpHandler(model);
 
         startReembedding(test, 1000);
@@ -231,7 +266,9 @@ assertThat(maxLagMillis).isLessThan(5000);
     }
 
     private static String startReembedding(LoadedCluster test, int maxChunksPerSecond) {
-        return test.operator.startOperation("reembeddings", new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", maxChunksPerSecond)));
+        return test.operator.startOperation(
+                "reembeddings",
+                new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", maxChunksPerSecond)));
     }
 
     /** Returns the detail of the refusal. */
@@ -242,26 +279,41 @@ assertThat(maxLagMillis).isLessThan(5000);
     }
 
     private static Operation getOperation(LoadedCluster test, String operationId) {
-        return test.operator.waitForValue(operationId, ClusterOperator.RECOVERY_TIMEOUT,
-                () -> Optional.of(test.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null)).filter(reply -> reply.status() == 200))
+        return test.operator
+                .waitForValue(
+                        operationId,
+                        ClusterOperator.RECOVERY_TIMEOUT,
+                        () -> Optional.of(test.operator.sendRequest("GET", "/v1/admin/operations/" + operationId, null))
+                                .filter(reply -> reply.status() == 200))
                 .parseBody(Operation.class);
     }
 
     private static Operation waitForProgress(LoadedCluster test, String operationId, double minProgress) {
-        return test.operator.waitForValue("progress " + minProgress, ClusterOperator.RECOVERY_TIMEOUT,
-                () -> Optional.of(getOperation(test, operationId)).filter(operation -> operation.progress() >= minProgress));
+        return test.operator.waitForValue(
+                "progress " + minProgress,
+                ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(getOperation(test, operationId))
+                        .filter(operation -> operation.progress() >= minProgress));
     }
 
     /** Returns the status, followed by the response's embedder or its error code. */
     private static String search(LoadedCluster test, Map<String, ?> request) {
         Reply reply = test.operator.sendRequest("POST", SEARCH_URI, request);
-        return reply.status() + " " + reply.parseTree().required(reply.status() == 200 ? "embedder" : "code").asText();
+        return reply.status() + " "
+                + reply.parseTree()
+                        .required(reply.status() == 200 ? "embedder" : "code")
+                        .asText();
     }
 
     private static long countBackfilledChunks(LoadedCluster test) {
         return test.cluster.listNodes("vector").stream()
-                .mapToLong(name -> (long) test.cluster.findProcess(name).getMeterRegistry()
-                        .get("worthwise.embedder.inputs").tag("pool", EMBEDDER + "/documents").counter().count())
+                .mapToLong(name -> (long) test.cluster
+                        .findProcess(name)
+                        .getMeterRegistry()
+                        .get("worthwise.embedder.inputs")
+                        .tag("pool", EMBEDDER + "/documents")
+                        .counter()
+                        .count())
                 .sum();
     }
 
@@ -281,9 +333,13 @@ assertThat(maxLagMillis).isLessThan(5000);
     private static void assertNoOtherReplicaOnDisk(LoadedCluster test) {
         List<ClusterStatus.Shard> shards = test.waitUntilSettled().shards();
         for (String name : test.cluster.listNodes("vector")) {
-            long replicaCount = shards.stream().filter(shard -> !shard.store().equals("log"))
-                    .flatMap(shard -> shard.replicas().stream()).filter(replica -> replica.node().equals(name)).count();
-            assertThat(test.cluster.findProcess(name).getDisk().listDirectory("store")).hasSize((int) replicaCount);
+            long replicaCount = shards.stream()
+                    .filter(shard -> !shard.store().equals("log"))
+                    .flatMap(shard -> shard.replicas().stream())
+                    .filter(replica -> replica.node().equals(name))
+                    .count();
+            assertThat(test.cluster.findProcess(name).getDisk().listDirectory("store"))
+                    .hasSize((int) replicaCount);
         }
     }
 }

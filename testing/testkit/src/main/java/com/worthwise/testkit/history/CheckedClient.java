@@ -1,9 +1,9 @@
 package com.worthwise.testkit.history;
 
-import com.worthwise.testkit.check.FakeModels;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.Document;
 import com.worthwise.client.model.SearchResponse;
+import com.worthwise.testkit.check.FakeModels;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import com.worthwise.testkit.history.HistoryChecker.ReadStart;
@@ -144,7 +144,8 @@ public final class CheckedClient {
                         return Optional.empty();
                     }
                     SearchResponse response = reply.parseBody(SearchResponse.class);
-                    new SearchCheck(checker, probe, start, response).runChecks(FakeModels.parseDimensions(reply.parseTree().path("embedder").asText(), dimensions));
+                    new SearchCheck(checker, probe, start, response)
+                            .runChecks(FakeModels.parseDimensions(response.embedder(), dimensions));
                     outcomeCounts.merge(response.partial() ? "search partial" : "search 200", 1L, Long::sum);
                     return Optional.of(response);
                 });

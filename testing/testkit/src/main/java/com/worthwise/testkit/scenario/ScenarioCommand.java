@@ -25,14 +25,24 @@ import picocli.CommandLine.Spec;
 @Command(name = "scenario", description = "Run a failure scenario under checked load. Exits with 1 on any violation.")
 public final class ScenarioCommand implements ToolCommand {
     private static final Map<String, Scenario> SCENARIOS = new TreeMap<>(Map.of(
-            "delete-during-backlog", new DeleteDuringBacklog(),
-            "pause-and-replay", new PauseAndReplay(),
-            "random-faults", new RandomFaultsScenario(),
-            "hot-split", new HotSplit(),
-            "large-search", new LargeSearch(),
-            "fair-import", new FairImport(),
-            "resize", new Resize(), "reembed", new Reembed(),
-            "many-workspaces", new ManyWorkspaces()));
+            "delete-during-backlog",
+            new DeleteDuringBacklog(),
+            "pause-and-replay",
+            new PauseAndReplay(),
+            "random-faults",
+            new RandomFaultsScenario(),
+            "hot-split",
+            new HotSplit(),
+            "large-search",
+            new LargeSearch(),
+            "fair-import",
+            new FairImport(),
+            "resize",
+            new Resize(),
+            "reembed",
+            new Reembed(),
+            "many-workspaces",
+            new ManyWorkspaces()));
 
     @Parameters(
             paramLabel = "NAME",

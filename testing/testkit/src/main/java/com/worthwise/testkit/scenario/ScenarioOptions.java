@@ -18,7 +18,7 @@ final class ScenarioOptions {
             names = "--duration",
             paramLabel = "TIME",
             description =
-                    "Duration of the faults of random-faults, of the mixed traffic of large-search, or of all measurements of many-workspaces, such as 30m. Default: 2m.")
+                    "Duration of the faults of random-faults, of the mixed traffic of large-search, of the traffic before the change in reembed, or of all measurements of many-workspaces, such as 30m. Default: 2m.")
     Duration duration = Duration.ofMinutes(2);
 
     @Option(

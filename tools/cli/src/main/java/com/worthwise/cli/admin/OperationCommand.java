@@ -1,6 +1,5 @@
 package com.worthwise.cli.admin;
 
-import java.util.Locale;
 import com.worthwise.cli.terminal.ClientCommand;
 import com.worthwise.cli.terminal.ProgressBar;
 import com.worthwise.cli.terminal.TerminalText;
@@ -9,6 +8,7 @@ import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.WorthwiseException;
 import com.worthwise.client.model.Operation;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -70,13 +70,16 @@ public abstract class OperationCommand extends ClientCommand {
     }
 
     /** Returns the detail of a running operation, after its remaining time if it has an estimate. */
-static String formatProgress(Operation operation) {
- Long seconds = operation.remainingSeconds();
- return (seconds == null ? "" : String.format(Locale.ROOT, "%d:%02d:%02d left, ", seconds / 3600, seconds / 60 % 60, seconds % 60))
-   + Objects.toString(operation.detail(), "");
-}
+    static String formatProgress(Operation operation) {
+        Long seconds = operation.remainingSeconds();
+        return (seconds == null
+                        ? ""
+                        : String.format(
+                                Locale.ROOT, "%d:%02d:%02d left, ", seconds / 3600, seconds / 60 % 60, seconds % 60))
+                + Objects.toString(operation.detail(), "");
+    }
 
-/** Returns the outcome of an operation that has ended. */
+    /** Returns the outcome of an operation that has ended. */
     public static String formatOperation(Operation operation) {
         Operation.Verification result = operation.result();
         if (result == null || !operation.isSucceeded()) {
@@ -166,22 +169,33 @@ static String formatProgress(Operation operation) {
         }
     }
 
+    @Command(name = "reembed", description = "Change the embedding model while the cluster serves.")
+    public static final class Reembed extends OperationCommand {
+        @Option(
+                names = "--embedder",
+                paramLabel = "NAME",
+                description = "default, or a NAME of the settings embedders.NAME.*.")
+        private @Nullable String embedder;
 
-@Command(name = "reembed", description = "Change the embedding model while the cluster serves.")
-public static final class Reembed extends OperationCommand {
- @Option(names = "--embedder", paramLabel = "NAME", description = "default, or a NAME of the settings embedders.NAME.*.")
- private @Nullable String embedder;
+        @Option(
+                names = "--cancel",
+                description = "End the running change, and return its partitions to the previous embedder.")
+        private boolean cancel;
 
- @Option(names = "--cancel", description = "End the running change, and return its partitions to the previous embedder.")
- private boolean cancel;
+        @Option(
+                names = "--max-chunks-per-second",
+                paramLabel = "N",
+                description = "For the whole cluster. Repeat the command to change it. Default: no limit.")
+        private @Nullable Integer maxChunksPerSecond;
 
- @Option(names = "--max-chunks-per-second", paramLabel = "N", description = "For the whole cluster. Repeat the command to change it. Default: no limit.")
- private @Nullable Integer maxChunksPerSecond;
-
- @Override
- String startOperation(AdminClient admin) {
-  if ((embedder != null) == cancel) { throw new IllegalArgumentException("give exactly one of --embedder and --cancel"); }
-  return embedder != null ? admin.startReembedding(embedder, maxChunksPerSecond) : admin.cancelReembedding(maxChunksPerSecond);
- }
-}
+        @Override
+        String startOperation(AdminClient admin) {
+            if ((embedder != null) == cancel) {
+                throw new IllegalArgumentException("give exactly one of --embedder and --cancel");
+            }
+            return embedder != null
+                    ? admin.startReembedding(embedder, maxChunksPerSecond)
+                    : admin.cancelReembedding(maxChunksPerSecond);
+        }
+    }
 }

@@ -66,7 +66,8 @@ public final class StatusCommand extends ClientCommand {
                         .map(table -> TerminalText.formatTable(table) + "\n\n")
                         .collect(Collectors.joining())
                 + formatClusterVersion(status)
-                + formatEmbedders(status) + formatModelMismatches(status)
+                + formatEmbedders(status)
+                + formatModelMismatches(status)
                 + (status.isHealthy()
                         ? "Healthy: every node is up and every replica serves."
                         : "Degraded: a node is not up or a replica does not serve.");
@@ -84,12 +85,18 @@ public final class StatusCommand extends ClientCommand {
     }
 
     /** Returns an empty string while every shard has the embedder {@code default}. */
-private static String formatEmbedders(ClusterStatus status) {
- List<String> names = status.shards().stream().flatMap(shard -> Stream.ofNullable(shard.embedder())).distinct().sorted().toList();
- return names.stream().allMatch("default"::equals) ? "" : "Vectors of embedder " + String.join(" and ", names) + ".\n";
-}
+    private static String formatEmbedders(ClusterStatus status) {
+        List<String> names = status.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.embedder()))
+                .distinct()
+                .sorted()
+                .toList();
+        return names.stream().allMatch("default"::equals)
+                ? ""
+                : "Vectors of embedder " + String.join(" and ", names) + ".\n";
+    }
 
-private static String formatModelMismatches(ClusterStatus status) {
+    private static String formatModelMismatches(ClusterStatus status) {
         return status.nodes().stream()
                 .filter(node -> node.modelMismatch() != null)
                 .map(node -> "Embedding has stopped on " + node.name() + ": " + node.modelMismatch() + "\n")

@@ -27,6 +27,8 @@ public final class ConfigCommand extends PrintingCommand {
             So does a value in quotes or with a trailing comment: put a backslash before a quote or `#` that belongs to a value.
             A relative path is relative to the file's directory. Use the same file on every node.
 
+            Each key `embedder.KEY` also exists as `embedders.NAME.KEY`, with the same default, for a [further model](embedders.md#change-the-model).
+
             SIGHUP applies the settings that are marked as reloadable, and reads their files again. After any error it changes nothing,
             logs the cause, and sets `worthwise_reload_failed`. Signal every node, because the controller uses its leader's settings.
 

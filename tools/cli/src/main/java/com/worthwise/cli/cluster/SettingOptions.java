@@ -56,7 +56,8 @@ final class SettingOptions {
     }
 
     private static Map<String, String> validateSettings(Map<String, String> values, Path baseDirectory) {
-        new Settings(values).validateAgainst(NodeSettings.ALL);
+        Settings settings = new Settings(values);
+        settings.validateAgainst(NodeSettings.listDeclarations(settings));
         Map<String, String> resolved = new TreeMap<>(values);
         resolved.replaceAll((key, value) -> key.endsWith("_file") && !value.isBlank()
                 ? baseDirectory.resolve(value.strip()).toString()

@@ -49,6 +49,9 @@ public final class SearchCommand extends WorkspaceCommand {
     @Option(names = "--max-hits-per-document", paramLabel = "N", description = "Default: no limit.")
     private @Nullable Integer maxHitsPerDocument;
 
+    @Option(names = "--embedder", paramLabel = "NAME", description = "The model of --vector. Default: default.")
+    private @Nullable String embedder;
+
     @Option(names = "--top-k", paramLabel = "N", description = "Number of hits. Default: 10.")
     private @Nullable Integer topK;
 
@@ -110,7 +113,8 @@ public final class SearchCommand extends WorkspaceCommand {
                         phrases,
                         documentIds,
                         contextChunks,
-                        explainedId),
+                        explainedId,
+                        embedder),
                 new TraceHeaders(requestId, traceparent));
         printResult(response, () -> formatResponse(query, response) + formatDiagnosis(response));
         return 0;
