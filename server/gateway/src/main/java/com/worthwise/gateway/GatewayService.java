@@ -240,7 +240,6 @@ public final class GatewayService implements RoleService, HttpHandler {
         // The callback must not keep the body reachable.
         String uri = request.getUri();
         String requestId = request.getRequestId();
-        String workspaceId = request.findParameter("workspace_id");
         RequestTrace trace = request.getTrace();
         RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
@@ -260,7 +259,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                     String serverTiming = timing.formatHeader(durationNanos);
                     if (slowLog.isLogged(response.status(), durationNanos)) {
                         slowLog.recordRequest(new SlowRequestLog.Entry(
-                                route, workspaceId, requestId, trace, response.status(), durationNanos, serverTiming));
+                                route, permit.getWorkspaceId(), requestId, trace, response.status(), durationNanos, serverTiming));
                     }
                     return AuditLog.recordResponse(
                             route,

@@ -25,10 +25,10 @@ final class SlowRequestLog {
     private int lineCount;
     private long omittedCount;
 
-    /** {@code workspaceId} is null for a request without one, and {@code serverTiming} for all but a search. */
+    /** {@code workspaceId} can be {@link AdmissionPool#NO_WORKSPACE}, and {@code serverTiming} is null for all but a search. */
     record Entry(
             Route route,
-            @Nullable String workspaceId,
+            String workspaceId,
             String requestId,
             RequestTrace trace,
             int status,
@@ -62,7 +62,7 @@ final class SlowRequestLog {
                 entry.durationNanos >= thresholdNanos ? "slow" : "failed",
                 entry.route.method(),
                 String.join("/", entry.route.segments()),
-                entry.workspaceId == null
+                entry.workspaceId.equals(AdmissionPool.NO_WORKSPACE)
                         ? ""
                         : " workspace_id=\""
                                 + URLEncoder.encode(entry.workspaceId, UTF_8).replace("+", "%20") + '"',

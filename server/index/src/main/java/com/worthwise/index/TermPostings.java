@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.util.function.BooleanSupplier;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -82,15 +84,20 @@ public final class TermPostings {
 
     /** Returns the live documents for which {@code query} holds. The result is valid until the next change. */
     public DocumentSet findDocuments(TermQuery query) {
-        return selectDocuments(query, new DocumentSet(liveWords));
+        return findDocuments(query, () -> false);
+    }
+
+    /** The same, but it skips the remaining terms once {@code isExpired} is true. The caller must discard the result then. */
+    public DocumentSet findDocuments(TermQuery query, BooleanSupplier isExpired) {
+        return selectDocuments(query, new DocumentSet(liveWords), isExpired);
     }
 
     /** Returns a subset of {@code candidates}, so that no negation adds an ID that was removed or is free. It can be the same object. */
-    private DocumentSet selectDocuments(TermQuery query, DocumentSet candidates) {
+    private DocumentSet selectDocuments(TermQuery query, DocumentSet candidates, BooleanSupplier isExpired) {
         if (query instanceof TermQuery.And(List<TermQuery> operands)) {
             DocumentSet remaining = candidates;
             for (TermQuery operand : operands) {
-                remaining = selectDocuments(operand, remaining);
+                remaining = selectDocuments(operand, remaining, isExpired);
                 if (remaining.countDocuments() == 0) {
                     break;
                 }
@@ -99,17 +106,20 @@ public final class TermPostings {
         }
         DocumentSet matches = new DocumentSet(idLimit);
         if (query instanceof TermQuery.Not(TermQuery operand)) {
-            collectDocuments(operand, candidates, matches);
+            collectDocuments(operand, candidates, matches, isExpired);
             matches.complementWithin(candidates);
         } else {
-            collectDocuments(query, candidates, matches);
+            collectDocuments(query, candidates, matches, isExpired);
             matches.retainDocuments(candidates);
         }
         return matches;
     }
 
     /** Adds those of {@code candidates} for which {@code query} holds to {@code matches}, and possibly IDs outside {@code candidates}. */
-    private void collectDocuments(TermQuery query, DocumentSet candidates, DocumentSet matches) {
+    private void collectDocuments(TermQuery query, DocumentSet candidates, DocumentSet matches, BooleanSupplier isExpired) {
+        if (isExpired.getAsBoolean()) {
+            return;
+        }
         switch (query) {
             case TermQuery.AnyTerm(List<TermRange> ranges) -> {
                 for (TermRange range : ranges) {
@@ -119,8 +129,8 @@ public final class TermPostings {
                 }
             }
             case TermQuery.Or(List<TermQuery> operands) ->
-                operands.forEach(operand -> collectDocuments(operand, candidates, matches));
-            case TermQuery.And _, TermQuery.Not _ -> matches.addDocuments(selectDocuments(query, candidates));
+                operands.forEach(operand -> collectDocuments(operand, candidates, matches, isExpired));
+            case TermQuery.And _, TermQuery.Not _ -> matches.addDocuments(selectDocuments(query, candidates, isExpired));
         }
     }
 

@@ -40,7 +40,8 @@ public final class DocumentMatcher {
         return filter.getConditionsCount() + countClauses(filter.getGroupsList());
     }
 
-    private static int countClauses(List<ConditionGroup> groups) {
+    /** Returns the number of {@code groups} and of their members, each of which can cost a test of every document. */
+    public static int countClauses(List<ConditionGroup> groups) {
         int count = groups.size();
         for (int index = 0; index < groups.size(); index++) {
             ConditionGroup group = groups.get(index);

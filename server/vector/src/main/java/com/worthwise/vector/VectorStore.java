@@ -1,5 +1,7 @@
 package com.worthwise.vector;
 
+import com.worthwise.protocol.DocumentMatcher;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
@@ -59,6 +61,9 @@ final class VectorStore implements Store, VectorSink {
 
     /** A size check opens a cursor, which drains the write-back buffer on the loop. */
     private static final int SAMPLES_PER_SIZE_CHECK = 8;
+
+    /** A larger expression can cost many times an ordinary search, and must not occupy the threads of those. */
+    private static final int MAX_ORDINARY_CLAUSE_COUNT = 32;
 
     private static final int MAX_SAMPLED_WORKSPACE_COUNT = 4096;
 
@@ -151,7 +156,7 @@ final class VectorStore implements Store, VectorSink {
         if (request.getStandby() || request.hasDeferredChunks() || request.getMaxRejectedDocumentCount() > 0) {
             return ReadCost.SHORT_SCAN;
         }
-        if (request.getExcludedDocumentKeysCount() > 0) {
+        if (request.getExcludedDocumentKeysCount() > 0 || DocumentMatcher.countClauses(request.getFilter().getGroupsList()) > MAX_ORDINARY_CLAUSE_COUNT) {
             return ReadCost.FULL_SCAN;
         }
         return request.getCandidateCount() == 0

@@ -49,10 +49,9 @@ export function renderNodes(status) {
   const rows = status.nodes.map((node) => {
     const replicas = replicasByNode.get(node.name) ?? [];
     return [
-      node.name === status.controller_leader ? `${node.name} (controller)` : node.name,
+      createElement("span", "stacked", node.name === status.controller_leader ? `${node.name} (controller)` : node.name, createElement("small", "muted", node.address)),
       createStateBadge(node.state),
-      createElement("span", "", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
-      node.address,
+      createElement("span", "roles", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
       node.failure_domain,
       status.shards ? replicas.length : "unknown",
       hasReport(node) ? formatBytes(sumField(replicas, "size_bytes")) : "unknown",
@@ -66,14 +65,14 @@ export function renderNodes(status) {
   });
   updateChildren(
     getElement("nodes"),
-    createTable(["Node", "State", "Roles", "Address", "Zone", "Replicas", "Data", "Disk", "Memory"], rows),
+    createTable(["Node", "State", "Roles", "Zone", "Replicas", "Data", "Disk", "Memory"], rows),
   );
 }
 
 function createUsage(usedBytes, totalBytes, highShare) {
   const bar = createElement("progress", usedBytes > highShare * totalBytes ? "warning" : "log");
   bar.value = Math.min(1, usedBytes / totalBytes);
-  return createElement("span", "usage", `${formatBytes(usedBytes)} of ${formatBytes(totalBytes)}`, bar);
+  return createElement("span", "usage stacked", `${formatBytes(usedBytes)} of ${formatBytes(totalBytes)}`, bar);
 }
 
 export function renderZones(status) {

@@ -1,5 +1,6 @@
 package com.worthwise.log.state;
 
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
@@ -27,6 +28,9 @@ public final class ListingQueries {
 
     /** Bounds the work of a read in which a filter fails most rows. */
     private static final int MAX_SCANNED_BYTES = 8 << 20;
+
+    /** The test of one clause of an expression costs about as much as decoding this many bytes of a row. */
+    private static final int BYTES_PER_CLAUSE = 32;
 
     /** Receives the rows of a listing. */
     private interface RowCollector {
@@ -135,6 +139,7 @@ public final class ListingQueries {
         int remainingCount = Math.max(1, request.getLimit());
         long remainingBytes = MAX_RECORD_BYTES;
         long scannedBytes = 0;
+        long filterBytes = (long) BYTES_PER_CLAUSE * DocumentMatcher.countClauses(request.getFilter().getGroupsList());
         try (DatabaseReader.Cursor cursor = PartitionQueries.openRowCursor(reader, startKey, endKey)) {
             for (int scannedCount = 0; cursor.advance(); scannedCount++) {
                 byte[] value = cursor.getValue();
@@ -145,7 +150,7 @@ public final class ListingQueries {
                         || (listed && (remainingCount == 0 || remainingBytes <= 0))) {
                     return Optional.of(lastKey);
                 }
-                scannedBytes += value.length;
+                scannedBytes += filterBytes + value.length;
                 lastKey = UnsafeByteOperations.unsafeWrap(cursor.getKey());
                 if (listed) {
                     remainingCount--;

@@ -1,5 +1,7 @@
 package com.worthwise.vector.search;
 
+import java.util.function.BooleanSupplier;
+
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermQuery;
@@ -10,19 +12,22 @@ import com.worthwise.store.AccessTerms;
 final class IndexFilter {
     private final DocumentFilter filter;
     private final TermQuery query;
+    private final BooleanSupplier isExpired;
 
-    IndexFilter(DocumentFilter filter) {
-        this(filter, AccessTerms.createQuery(filter));
+    /** An expression can read every posting a thousand times, so it stops with a wrong result once {@code isExpired} is true. */
+    IndexFilter(DocumentFilter filter, BooleanSupplier isExpired) {
+        this(filter, AccessTerms.createQuery(filter), isExpired);
     }
 
     /** {@code query} replaces the conditions and principals of {@code filter}. */
-    IndexFilter(DocumentFilter filter, TermQuery query) {
+    IndexFilter(DocumentFilter filter, TermQuery query, BooleanSupplier isExpired) {
+        this.isExpired = isExpired;
         this.filter = filter;
         this.query = query;
     }
 
     DocumentSet findDocuments(TermPostings postings, DocumentIds ids) {
-        DocumentSet documents = postings.findDocuments(query);
+        DocumentSet documents = postings.findDocuments(query, isExpired);
         return filter.hasDocuments()
                 ? documents.copyWithOnly(ids.findAllIds(filter.getDocuments().getHashesList().stream()
                         .mapToLong(Long::longValue)

@@ -98,7 +98,7 @@ public final class VectorSearch implements ScanTarget {
             indexMatches = Objects.requireNonNull(cached.getLoadedIndex())
                     .findMatches(
                             query,
-                            request.getFilter(),
+                            new IndexFilter(request.getFilter(), this::isExpired),
                             excludedKeys,
                             getResultCount(),
                             new ScanOptions(
@@ -142,7 +142,8 @@ public final class VectorSearch implements ScanTarget {
     /** The postings spare an exact search with a selective filter the scan of every document. */
     private boolean scoreAllMatches(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         WorkspaceIndex.MatchingChunks matches = Objects.requireNonNull(cached.getLoadedIndex())
-                .listFewMatches(request.getFilter(), request.getTarget().getMinVersion());
+                .listFewMatches(new IndexFilter(request.getFilter(), this::isExpired), request.getTarget().getMinVersion());
+        checkDeadline();
         if (matches == null) {
             return scanExtents();
         }
@@ -280,9 +281,13 @@ public final class VectorSearch implements ScanTarget {
         candidates.offerCandidate(score, documentKey, hash, version);
     }
 
+    private boolean isExpired() {
+        return context.clock().getMonotonicMillis() > deadlineMillis;
+    }
+
     @Override
     public void checkDeadline() {
-        if (context.clock().getMonotonicMillis() > deadlineMillis) {
+        if (isExpired()) {
             throw new RpcException(
                     RpcStatus.OVERLOADED, "the search exceeded timeoutMillis=" + request.getTimeoutMillis());
         }

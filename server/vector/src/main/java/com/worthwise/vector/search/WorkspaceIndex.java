@@ -303,25 +303,23 @@ final class WorkspaceIndex {
     @Nullable
     Matches findMatches(
             QueryVector query,
-            DocumentFilter filter,
+            IndexFilter filter,
             Set<ByteString> excludedKeys,
             int candidateCount,
             ScanOptions options,
             long minVersion) {
-        IndexFilter indexFilter = new IndexFilter(filter);
         return readIndex(minVersion, queuedAge -> {
-            Shortlist shortlist = documents.findCandidates(query, indexFilter, excludedKeys, candidateCount, options);
+            Shortlist shortlist = documents.findCandidates(query, filter, excludedKeys, candidateCount, options);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         });
     }
 
     /** Returns every chunk that passes {@code filter}, or null if a scan is cheaper or the index is closed. */
     @Nullable
-    MatchingChunks listFewMatches(DocumentFilter filter, long minVersion) {
-        IndexFilter indexFilter = new IndexFilter(filter);
+    MatchingChunks listFewMatches(IndexFilter filter, long minVersion) {
         int maxCount = Math.min(MAX_LISTED_COUNT, statistics.entryCount() / SCANNED_COUNT_PER_READ);
         return readIndex(minVersion, queuedAge -> {
-            ChunkHandles handles = documents.listChunks(indexFilter, maxCount);
+            ChunkHandles handles = documents.listChunks(filter, maxCount);
             return handles == null ? null : new MatchingChunks(handles, queuedAge);
         });
     }

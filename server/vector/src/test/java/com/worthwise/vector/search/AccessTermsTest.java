@@ -1,5 +1,9 @@
 package com.worthwise.vector.search;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.worthwise.index.TermRange;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -113,6 +117,21 @@ class AccessTermsTest {
         }
         assertThat(matchCount).isGreaterThan(1000);
         assertThat(maxId).isLessThan(1500);
+    }
+
+    @Test
+    void expiredQueryReadsNoFurtherTerms() {
+        TermPostings postings = new TermPostings();
+        List<TermQuery> operands = new ArrayList<>();
+        for (byte term = 0; term < 100; term++) {
+            postings.addDocument(List.of(new byte[] {term}));
+            operands.add(new TermQuery.AnyTerm(List.of(TermRange.ofTerm(new byte[] {term}))));
+        }
+        AtomicInteger checkCount = new AtomicInteger();
+
+        DocumentSet found = postings.findDocuments(new TermQuery.Or(operands), () -> checkCount.incrementAndGet() > 10);
+
+        assertThat(found.streamDocumentIds().count()).isBetween(1L, 10L);
     }
 
     private DocumentAccess createAccess() {

@@ -280,11 +280,11 @@ public final class LargeWorkspaceBenchmark {
             searchIndex(
                     index,
                     (query + QUERY_COUNT / 2) % QUERY_COUNT,
-                    () -> new IndexFilter(DocumentFilter.getDefaultInstance(), new TermQuery.And(List.of())),
+                    () -> new IndexFilter(DocumentFilter.getDefaultInstance(), new TermQuery.And(List.of()), () -> false),
                     topK,
                     unfilteredCosts);
             DocumentFilter filter = convertFilter(filters[shape][query]);
-            List<Integer> results = searchIndex(index, query, () -> new IndexFilter(filter), topK, costs);
+            List<Integer> results = searchIndex(index, query, () -> new IndexFilter(filter, () -> false), topK, costs);
             List<Integer> expected = expectedResults[shape][query].listBest(topK);
             expectedCount += expected.size();
             foundCount += results.stream().filter(expected::contains).count();

@@ -246,7 +246,7 @@ class WorkspaceIndexTest {
         DocumentFilter filter = DocumentFilter.newBuilder().addPrincipals("*").build();
         return target.findMatches(
                 codec.prepareQuery(createVector(seed)),
-                filter,
+                new IndexFilter(filter, () -> false),
                 Set.of(),
                 1,
                 ScanOptions.DEFAULT,

@@ -1,5 +1,7 @@
 package com.worthwise.system.api;
 
+import com.worthwise.protocol.message.ListDocumentsResponse;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +82,20 @@ class FilterSimulationTest {
         api.client.sendRequest("POST", path, "{'principals': []}").requireInvalid("principals");
         api.workspace.deleteWorkspace();
         api.client.sendRequest("POST", path, "{}").requireProblem(410, "workspace_deleted");
+    }
+
+    @Test
+    void listingWithACostlyFilterReadsFewRowsAtATime() {
+        SimulatedApi api = startCluster(6, false);
+        api.workspace.writeOperations(1000, index -> api.workspace.createOperation("put", "page" + index, "text", ""));
+        List<Object> responses = new ArrayList<>();
+        api.dropMessages(message -> message.payload() instanceof ListDocumentsResponse response && !responses.add(response));
+        List<?> operands = IntStream.range(0, 1000).mapToObj(index -> Map.of("k" + index, 1)).toList();
+
+        JsonNode page = api.client.sendRequest("POST", api.workspace.getPath() + "/list", Map.of("filter", Map.of("$or", operands))).requireSuccess();
+
+        assertThat(page.required("next_cursor").isNull()).isTrue();
+        assertThat(responses).hasSizeGreaterThan(3);
     }
 
     @ParameterizedTest

@@ -510,6 +510,9 @@ final class ConsoleTest {
         assertThat(browser.findElements(By.cssSelector("#nodes .usage")))
                 .hasSize(6)
                 .allMatch(usage -> usage.getText().matches("[1-9][\\d.]* [MGT]iB of [1-9][\\d.]* [MGT]iB"));
+        assertThat(browser.executeScript("const { scrollWidth, clientWidth } = document.getElementById('nodes'); return scrollWidth <= clientWidth"))
+                .as("every column of the nodes is visible")
+                .isEqualTo(true);
         waitForText("#zones", text -> text.contains("node-11 / 1no outage"));
         waitForText("#backup", text -> text.matches("StaterunningLocationfile:.*Restorable2.*Z to 2.*ZLag.*Size.*"));
         assertNoBrowserErrors();
@@ -586,9 +589,9 @@ final class ConsoleTest {
         browser.executeScript("""
                 window.focusedButton = document.querySelector("#largest button");
                 focusedButton.focus();
-                getSelection().selectAllChildren(document.querySelector("#nodes tr:last-child td:nth-child(4)"));
+                getSelection().selectAllChildren(document.querySelector("#nodes tr:last-child small"));
                 """);
-        String address = readText("#nodes tr:last-child td:nth-child(4)");
+        String address = readText("#nodes tr:last-child small");
 
         // The list of workspaces is refreshed with every fifth status.
         for (int count = 0; count < 7; count++) {
