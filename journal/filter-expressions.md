@@ -12,7 +12,7 @@ header of a document, and an index has exact terms. What needed care:
   but costs each write that never uses it. A range over the attribute's terms measured no slower than a plain range.
 - Stale attributes need nothing new: the metadata row decides, and freshness reports what a lagging scan misses.
 - Top-level conditions are found by attribute name, so 100,000 cost nothing for each document. Clauses under an operator are each tested, so they are
-  limited to 1,024, after equalities on one attribute are merged.
+  limited to 1,024, after equalities on one attribute are merged. Above 32 they run on the threads for full scans, an index stops at the deadline, and a listing reads fewer rows at a time.
 
 `document_ids` travels as 8-byte hashes, which every scan has without reading a key. Users can choose colliding IDs, so the gateway compares the keys.
 

@@ -259,7 +259,13 @@ public final class GatewayService implements RoleService, HttpHandler {
                     String serverTiming = timing.formatHeader(durationNanos);
                     if (slowLog.isLogged(response.status(), durationNanos)) {
                         slowLog.recordRequest(new SlowRequestLog.Entry(
-                                route, permit.getWorkspaceId(), requestId, trace, response.status(), durationNanos, serverTiming));
+                                route,
+                                permit.getWorkspaceId(),
+                                requestId,
+                                trace,
+                                response.status(),
+                                durationNanos,
+                                serverTiming));
                     }
                     return AuditLog.recordResponse(
                             route,

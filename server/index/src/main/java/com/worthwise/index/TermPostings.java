@@ -1,7 +1,5 @@
 package com.worthwise.index;
 
-import java.util.function.BooleanSupplier;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -116,7 +115,8 @@ public final class TermPostings {
     }
 
     /** Adds those of {@code candidates} for which {@code query} holds to {@code matches}, and possibly IDs outside {@code candidates}. */
-    private void collectDocuments(TermQuery query, DocumentSet candidates, DocumentSet matches, BooleanSupplier isExpired) {
+    private void collectDocuments(
+            TermQuery query, DocumentSet candidates, DocumentSet matches, BooleanSupplier isExpired) {
         if (isExpired.getAsBoolean()) {
             return;
         }
@@ -130,7 +130,8 @@ public final class TermPostings {
             }
             case TermQuery.Or(List<TermQuery> operands) ->
                 operands.forEach(operand -> collectDocuments(operand, candidates, matches, isExpired));
-            case TermQuery.And _, TermQuery.Not _ -> matches.addDocuments(selectDocuments(query, candidates, isExpired));
+            case TermQuery.And _, TermQuery.Not _ ->
+                matches.addDocuments(selectDocuments(query, candidates, isExpired));
         }
     }
 

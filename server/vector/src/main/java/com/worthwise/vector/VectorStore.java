@@ -1,11 +1,10 @@
 package com.worthwise.vector;
 
-import com.worthwise.protocol.DocumentMatcher;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -156,7 +155,8 @@ final class VectorStore implements Store, VectorSink {
         if (request.getStandby() || request.hasDeferredChunks() || request.getMaxRejectedDocumentCount() > 0) {
             return ReadCost.SHORT_SCAN;
         }
-        if (request.getExcludedDocumentKeysCount() > 0 || DocumentMatcher.countClauses(request.getFilter().getGroupsList()) > MAX_ORDINARY_CLAUSE_COUNT) {
+        if (request.getExcludedDocumentKeysCount() > 0
+                || DocumentMatcher.countClauses(request.getFilter().getGroupsList()) > MAX_ORDINARY_CLAUSE_COUNT) {
             return ReadCost.FULL_SCAN;
         }
         return request.getCandidateCount() == 0

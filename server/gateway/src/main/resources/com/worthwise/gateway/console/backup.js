@@ -36,7 +36,9 @@ export function renderBackup(backup) {
     State: createBadge(severity, problem ?? backup.state),
     Cause: backup.detail || undefined,
     Location: backup.url,
-    Restorable: isRestorable ? createElement("span", "stacked", backup.oldest_time, createElement("span", "", ` to ${backup.newest_time}`)) : "nothing yet",
+    Restorable: isRestorable
+      ? createElement("span", "stacked", backup.oldest_time, createElement("span", "", ` to ${backup.newest_time}`))
+      : "nothing yet",
     Lag: `${formatDuration(backup.lag_ms)}, vectors ${formatDuration(backup.vector_lag_ms)}`,
     Size: formatBytes(backup.size_bytes),
   });

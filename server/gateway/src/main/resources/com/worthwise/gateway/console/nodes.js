@@ -49,7 +49,12 @@ export function renderNodes(status) {
   const rows = status.nodes.map((node) => {
     const replicas = replicasByNode.get(node.name) ?? [];
     return [
-      createElement("span", "stacked", node.name === status.controller_leader ? `${node.name} (controller)` : node.name, createElement("small", "muted", node.address)),
+      createElement(
+        "span",
+        "stacked",
+        node.name === status.controller_leader ? `${node.name} (controller)` : node.name,
+        createElement("small", "muted", node.address),
+      ),
       createStateBadge(node.state),
       createElement("span", "roles", ...node.roles.map((role) => createElement("span", `role ${role}`, role))),
       node.failure_domain,

@@ -1,6 +1,5 @@
 package com.worthwise.log.state;
 
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.DocumentRow;
@@ -139,7 +138,8 @@ public final class ListingQueries {
         int remainingCount = Math.max(1, request.getLimit());
         long remainingBytes = MAX_RECORD_BYTES;
         long scannedBytes = 0;
-        long filterBytes = (long) BYTES_PER_CLAUSE * DocumentMatcher.countClauses(request.getFilter().getGroupsList());
+        long filterBytes = (long) BYTES_PER_CLAUSE
+                * DocumentMatcher.countClauses(request.getFilter().getGroupsList());
         try (DatabaseReader.Cursor cursor = PartitionQueries.openRowCursor(reader, startKey, endKey)) {
             for (int scannedCount = 0; cursor.advance(); scannedCount++) {
                 byte[] value = cursor.getValue();

@@ -1,12 +1,11 @@
 package com.worthwise.vector.search;
 
-import java.util.function.BooleanSupplier;
-
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermQuery;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
+import java.util.function.BooleanSupplier;
 
 /** The filter of a search, translated for an index. The constructor does the work that needs no lock. */
 final class IndexFilter {

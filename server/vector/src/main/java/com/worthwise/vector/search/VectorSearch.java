@@ -142,7 +142,9 @@ public final class VectorSearch implements ScanTarget {
     /** The postings spare an exact search with a selective filter the scan of every document. */
     private boolean scoreAllMatches(CachedWorkspace cached, SearchVectorsResponse.Builder response) {
         WorkspaceIndex.MatchingChunks matches = Objects.requireNonNull(cached.getLoadedIndex())
-                .listFewMatches(new IndexFilter(request.getFilter(), this::isExpired), request.getTarget().getMinVersion());
+                .listFewMatches(
+                        new IndexFilter(request.getFilter(), this::isExpired),
+                        request.getTarget().getMinVersion());
         checkDeadline();
         if (matches == null) {
             return scanExtents();

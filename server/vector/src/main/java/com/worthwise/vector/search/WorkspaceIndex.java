@@ -12,7 +12,6 @@ import com.worthwise.index.Shortlist;
 import com.worthwise.index.StagedComputation;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayDeque;

@@ -1,9 +1,5 @@
 package com.worthwise.vector.search;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.worthwise.index.TermRange;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -11,6 +7,7 @@ import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.DocumentSet;
 import com.worthwise.index.TermPostings;
 import com.worthwise.index.TermQuery;
+import com.worthwise.index.TermRange;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
@@ -18,11 +15,13 @@ import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

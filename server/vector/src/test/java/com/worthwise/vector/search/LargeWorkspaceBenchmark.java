@@ -280,7 +280,8 @@ public final class LargeWorkspaceBenchmark {
             searchIndex(
                     index,
                     (query + QUERY_COUNT / 2) % QUERY_COUNT,
-                    () -> new IndexFilter(DocumentFilter.getDefaultInstance(), new TermQuery.And(List.of()), () -> false),
+                    () -> new IndexFilter(
+                            DocumentFilter.getDefaultInstance(), new TermQuery.And(List.of()), () -> false),
                     topK,
                     unfilteredCosts);
             DocumentFilter filter = convertFilter(filters[shape][query]);

@@ -1,10 +1,9 @@
 package com.worthwise.system.api;
 
-import com.worthwise.protocol.message.ListDocumentsResponse;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.protocol.message.ListDocumentsResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,10 +88,15 @@ class FilterSimulationTest {
         SimulatedApi api = startCluster(6, false);
         api.workspace.writeOperations(1000, index -> api.workspace.createOperation("put", "page" + index, "text", ""));
         List<Object> responses = new ArrayList<>();
-        api.dropMessages(message -> message.payload() instanceof ListDocumentsResponse response && !responses.add(response));
-        List<?> operands = IntStream.range(0, 1000).mapToObj(index -> Map.of("k" + index, 1)).toList();
+        api.dropMessages(
+                message -> message.payload() instanceof ListDocumentsResponse response && !responses.add(response));
+        List<?> operands = IntStream.range(0, 1000)
+                .mapToObj(index -> Map.of("k" + index, 1))
+                .toList();
 
-        JsonNode page = api.client.sendRequest("POST", api.workspace.getPath() + "/list", Map.of("filter", Map.of("$or", operands))).requireSuccess();
+        JsonNode page = api.client
+                .sendRequest("POST", api.workspace.getPath() + "/list", Map.of("filter", Map.of("$or", operands)))
+                .requireSuccess();
 
         assertThat(page.required("next_cursor").isNull()).isTrue();
         assertThat(responses).hasSizeGreaterThan(3);

@@ -510,7 +510,9 @@ final class ConsoleTest {
         assertThat(browser.findElements(By.cssSelector("#nodes .usage")))
                 .hasSize(6)
                 .allMatch(usage -> usage.getText().matches("[1-9][\\d.]* [MGT]iB of [1-9][\\d.]* [MGT]iB"));
-        assertThat(browser.executeScript("const { scrollWidth, clientWidth } = document.getElementById('nodes'); return scrollWidth <= clientWidth"))
+        assertThat(
+                        browser.executeScript(
+                                "const { scrollWidth, clientWidth } = document.getElementById('nodes'); return scrollWidth <= clientWidth"))
                 .as("every column of the nodes is visible")
                 .isEqualTo(true);
         waitForText("#zones", text -> text.contains("node-11 / 1no outage"));
