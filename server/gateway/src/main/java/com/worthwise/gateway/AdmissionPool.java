@@ -170,7 +170,11 @@ final class AdmissionPool {
             return workspaceId;
         }
 
-        /** Frees the slot. The memory stays charged until its owner closes it. */
+        long getWorkspaceRequestCount() {
+return slot.getTenantAmount();
+}
+
+/** Frees the slot. The memory stays charged until its owner closes it. */
         void release() {
             synchronized (this) {
                 released = true;

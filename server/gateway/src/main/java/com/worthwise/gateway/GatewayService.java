@@ -1,5 +1,9 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.document.BatchApi;
+import com.worthwise.gateway.admission.FloodGate;
+import com.worthwise.gateway.admission.RequestKind;
+import java.util.function.Supplier;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admission.NodeBroadcast;
 import com.worthwise.gateway.admission.UsageRecorder;
@@ -59,6 +63,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final SlowRequestLog slowLog;
     private final WorkspaceLimiter limiter;
     private final UsageRecorder usage;
+private final FloodGate floodGate;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -76,6 +81,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
         limiter = new WorkspaceLimiter(context, broadcast);
         usage = new UsageRecorder(context.meter());
+floodGate = new FloodGate(context, broadcast);
         routes = new RouteTable(context, embedders, directory, metrics, broadcast, limiter);
     }
 
@@ -125,6 +131,9 @@ public final class GatewayService implements RoleService, HttpHandler {
             } else {
                 permissions.requireWorkspace(workspaceId);
                 route.pool().assignWorkspace(memory, workspaceId);
+if (route.isTenantRequest()) {
+floodGate.requireCapacity(route.createFlow(workspaceId));
+}
             }
             return null;
         } catch (ApiException e) {
@@ -142,7 +151,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             if (route != null && refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
                 String workspaceId = route.extractWorkspaceId(path);
                 authenticator.authenticateRequest(head.headers()).requireWorkspace(workspaceId);
-                usage.recordError(workspaceId, ErrorCode.OVERLOADED);
+recordEarlyError(route, workspaceId, ErrorCode.OVERLOADED);
             }
             if (route != null && route.isAudited()) {
                 AuditLog.recordResponse(
@@ -168,7 +177,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             if (route == null || !routes.isSheddable(route, route.extractWorkspaceId(path))) {
                 return null;
             }
-            usage.recordError(route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
+            recordEarlyError(route, route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
             countError(route, ErrorCode.OVERLOADED);
             return NO_CPU_RESPONSE;
         } catch (ApiException _) {
@@ -222,7 +231,9 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
-            usage.recordError(Objects.requireNonNullElse(workspaceId, AdmissionPool.NO_WORKSPACE), e.getCode());
+            if (route != null && workspaceId != null) {
+recordEarlyError(route, workspaceId, e.getCode());
+}
             return CompletableFuture.completedFuture(AuditLog.recordResponse(
                     route,
                     request.uri(),
@@ -244,14 +255,12 @@ public final class GatewayService implements RoleService, HttpHandler {
         RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(
-                        admitted -> usage.measureHandler(
-                                route.isTenantRequest() ? permit::getWorkspaceId : () -> AdmissionPool.NO_WORKSPACE,
-                                () -> route.handler().handleRequest(admitted, permissions)),
+                        admitted -> callHandler(route, admitted, permissions, permit),
                         executor)
                 .handle((result, failure) -> {
-                    permit.release();
-                    recordUsage(route, permit.getWorkspaceId(), result, failure);
                     long durationNanos = clock.getMonotonicNanos() - startNanos;
+recordUsage(route, permit, result, failure, durationNanos);
+permit.release();
                     route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
                             ? confirmTimeline(route, result)
@@ -276,14 +285,38 @@ public final class GatewayService implements RoleService, HttpHandler {
                 });
     }
 
-    /** The write path records each operation itself. */
-    private void recordUsage(Route route, String workspaceId, HttpResponse result, @Nullable Throwable failure) {
+    private CompletableFuture<HttpResponse> callHandler(Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
+if (!route.isTenantRequest()) {
+return route.handler().handleRequest(request, permissions);
+}
+Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
+if (!floodGate.hasSuspects()) {
+return handler.get();
+}
+if (route.getKind() == RequestKind.BATCH) {
+// Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
+BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
+}
+return floodGate.runRequest(route.createFlow(permit.getWorkspaceId()), handler, routes.getBodyExecutor());
+}
+
+private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {
+usage.recordError(workspaceId, code);
+if (code == ErrorCode.OVERLOADED && route.isTenantRequest()) {
+floodGate.recordEarlyRefusal(route.createFlow(workspaceId));
+}
+}
+
+/** The write path records the cost of each operation itself. */
+private void recordUsage(Route route, AdmissionPool.Permit permit, HttpResponse result, @Nullable Throwable failure, long durationNanos) {
+String workspaceId = permit.getWorkspaceId();
         if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
             return;
         }
-        if (failure == null && !route.isWrite()) {
+        floodGate.recordOutcome(route.createFlow(workspaceId), durationNanos, failure, route.isDocumentRequest(), permit::getWorkspaceRequestCount);
+if (failure == null && !route.isWrite()) {
             usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
-        } else if (failure != null && ApiException.isRefusal(failure)) {
+        } else if (failure != null && ApiException.findRefusalCode(failure) != null) {
             usage.recordError(workspaceId, ErrorCode.OVERLOADED);
         }
     }

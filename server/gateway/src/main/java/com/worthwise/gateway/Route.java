@@ -1,5 +1,7 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.admission.FloodGate;
+import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.protocol.message.ApiKey;
@@ -41,7 +43,25 @@ record Route(
         return scope != ApiKey.Scope.ADMIN;
     }
 
-    boolean isSearch() {
+    RequestKind getKind() {
+if (scope != ApiKey.Scope.WRITE) {
+return RequestKind.READ;
+}
+if (method.equals("POST")) {
+return RequestKind.BATCH;
+}
+return method.equals("PUT") && isDocumentRequest() ? RequestKind.PUT : RequestKind.UPDATE;
+}
+
+FloodGate.Flow createFlow(String workspaceId) {
+return new FloodGate.Flow(workspaceId, getKind());
+}
+
+boolean isDocumentRequest() {
+return segments.getLast().equals("{document_id}");
+}
+
+boolean isSearch() {
         return segments.getLast().equals("search");
     }
 

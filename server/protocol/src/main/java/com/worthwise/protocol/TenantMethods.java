@@ -1,5 +1,7 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.ContentionReport;
+import com.worthwise.protocol.message.ContentionRequest;
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
 import com.worthwise.protocol.message.RateReport;
@@ -43,5 +45,9 @@ public final class TenantMethods {
             new RpcMethod<>(
                     756, "list_largest_workspaces", ListLargestWorkspacesRequest.parser(), WorkspaceRanking.parser());
 
-    private TenantMethods() {}
+    /** Any node: what the suspects cost it, and how it serves the other workspaces. */
+public static final RpcMethod<ContentionRequest, ContentionReport> READ_CONTENTION =
+new RpcMethod<>(757, "read_contention", ContentionRequest.parser(), ContentionReport.parser());
+
+private TenantMethods() {}
 }

@@ -31,7 +31,7 @@ public record NodeContext(
         link.addParticipant(health);
         link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
         WorkspaceMeter meter = new WorkspaceMeter(environment.getClock());
-        meter.registerHandler(environment);
+        meter.registerHandlers(environment);
         return new NodeContext(
                 environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health, meter);
     }

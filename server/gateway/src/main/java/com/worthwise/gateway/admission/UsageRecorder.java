@@ -45,9 +45,9 @@ public final class UsageRecorder {
         recordEstimate(workspaceId, WRITE_NANOS + NANOS_PER_WRITTEN_BYTE * operation.getSerializedSize());
     }
 
-    /** Counts {@code code} if it is the refusal of a limit or of an overload. An empty {@code workspaceId} is ignored. */
+    /** Counts {@code code} if it is the refusal of a limit or of an overload. An empty or overlong {@code workspaceId} is ignored. */
     public void recordError(String workspaceId, ErrorCode code) {
-        if (!workspaceId.isEmpty() && code.isCapacityRefusal()) {
+        if (!workspaceId.isEmpty() && workspaceId.length() <= Keys.MAX_ID_BYTES && code.isCapacityRefusal()) {
             meter.countEvent(workspaceId, UsageMeasure.REFUSALS);
         }
     }

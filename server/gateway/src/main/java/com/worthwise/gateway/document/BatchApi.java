@@ -1,5 +1,9 @@
 package com.worthwise.gateway.document;
 
+import com.worthwise.gateway.http.Identifiers;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -49,7 +53,15 @@ public final class BatchApi {
     /** The outcome of an operation, and its part of the response. */
     private static final long RESULT_BYTES = 512;
 
-    private final LogWriter writer;
+    /** The request's object, its list and the operation's object. */
+private static final int OPERATION_DEPTH = 3;
+
+private static final JsonFactory PEEK_FACTORY = JsonFactory.builder()
+.disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+.streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Keys.MAX_ID_BYTES).build())
+.build();
+
+private final LogWriter writer;
     private final GatewayMetrics metrics;
     private final WorkspaceLimiter limiter;
     private final UsageRecorder usage;
@@ -93,7 +105,25 @@ public final class BatchApi {
         return batch.writeSlices().thenApply(_ -> createResponse(batch.listOutcomes()));
     }
 
-    private HttpResponse createResponse(List<WriteOutcome> outcomes) {
+    /** Returns the workspace of the first operation, if it is valid and allowed. It parses nothing behind that field. */
+public static Optional<String> findFirstWorkspace(byte[] body, Permissions permissions) {
+try (JsonParser parser = PEEK_FACTORY.createParser(body)) {
+for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+if (token == JsonToken.VALUE_STRING
+&& parser.getParsingContext().getNestingDepth() == OPERATION_DEPTH
+&& "workspace_id".equals(parser.currentName())) {
+String workspaceId = Identifiers.requireValid(parser.getText(), "workspace_id");
+permissions.requireWorkspace(workspaceId);
+return Optional.of(workspaceId);
+}
+}
+} catch (IOException | ApiException _) {
+// writeBatch reports the error.
+}
+return Optional.empty();
+}
+
+private HttpResponse createResponse(List<WriteOutcome> outcomes) {
         HttpResponse response = JsonOutput.createResponse(
                 200, json -> JsonOutput.writeObjectsField(json, "results", outcomes, this::writeOutcome));
         Map<String, String> headers = new TreeMap<>(response.headers());

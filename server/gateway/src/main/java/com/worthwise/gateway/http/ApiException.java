@@ -1,5 +1,6 @@
 package com.worthwise.gateway.http;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -101,12 +102,12 @@ public final class ApiException extends RuntimeException {
                 ErrorCode.INTERNAL_ERROR, "unexpected " + cause.getClass().getName() + "; see the gateway's log");
     }
 
-    /** Returns true if {@link #fromFailure} would return the refusal of a limit or of an overload. */
-    public static boolean isRefusal(Throwable failure) {
+    /** Returns the code that {@link #fromFailure} would give, if that is the refusal of a limit or of an overload. */
+public static @Nullable ErrorCode findRefusalCode(Throwable failure) {
         return switch (Futures.unwrapFailure(failure)) {
-            case ApiException exception -> exception.code.isCapacityRefusal();
-            case RpcException exception -> exception.getStatus() == RpcStatus.OVERLOADED;
-            default -> false;
+            case ApiException exception -> exception.code.isCapacityRefusal() ? exception.code : null;
+            case RpcException exception -> exception.getStatus() == RpcStatus.OVERLOADED ? ErrorCode.OVERLOADED : null;
+default -> null;
         };
     }
 

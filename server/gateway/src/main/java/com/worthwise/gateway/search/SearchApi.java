@@ -1,5 +1,6 @@
 package com.worthwise.gateway.search;
 
+import com.worthwise.routing.tenant.ContentionMonitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
@@ -45,6 +46,7 @@ public final class SearchApi {
 
     private final SearchContext context;
     private final SearchForwarder forwarder;
+private final ContentionMonitor contention;
     private final QueryModels models;
     private final DocumentExplainer explainer;
     private final SearchThrottle throttle = new SearchThrottle();
@@ -74,6 +76,7 @@ public final class SearchApi {
                 new ConcurrentHashMap<>(),
                 false,
                 ReadConfirmation.getDefaultInstance());
+        contention = node.meter().getContention();
         forwarder = new SearchForwarder(context, queryLinger);
         models = new QueryModels(context, embedders, queryLinger);
         node.controllerLink().addParticipant(models);
@@ -184,7 +187,8 @@ public final class SearchApi {
             Function<ShardPlan, Ranking> createRanking,
             long deadlineMillis) {
         long startMillis = context.getNowMillis();
-        return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
+long startNanos = context.environment().getClock().getMonotonicNanos();
+return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
                 .exceptionallyCompose(failure -> {
                     ApiException error = ApiException.fromFailure(failure);
                     if (error.getCode() == ErrorCode.UNAVAILABLE) {
@@ -199,6 +203,7 @@ public final class SearchApi {
                     if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
                         long nowMillis = context.getNowMillis();
                         throttle.recordResult(nowMillis - startMillis, nowMillis);
+contention.recordSearch(Keys.getWorkspaceId(workspaceKey), context.environment().getClock().getMonotonicNanos() - startNanos);
                     }
                     return result;
                 });

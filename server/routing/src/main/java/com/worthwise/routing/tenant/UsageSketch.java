@@ -38,7 +38,12 @@ final class UsageSketch {
         });
     }
 
-    /** Returns the exact sum over all workspaces. */
+    long getSum(String workspaceId, UsageMeasure measure) {
+long[] sums = sumsById.get(workspaceId);
+return sums == null ? 0 : sums[measure.getNumber()];
+}
+
+/** Returns the exact sum over all workspaces. */
     long getTotal(UsageMeasure measure) {
         return totals[measure.getNumber()];
     }

@@ -18,6 +18,7 @@ public final class WorkspaceMeter {
     private static final int WINDOW_SECONDS = 60;
 
     private final Clock clock;
+private final ContentionMonitor contention;
 
     /** The completed seconds, by their number divided by {@link #SECONDS_PER_SLICE}. */
     private final NavigableMap<Long, UsageSketch> slicesByNumber = new TreeMap<>();
@@ -28,10 +29,16 @@ public final class WorkspaceMeter {
 
     public WorkspaceMeter(Clock clock) {
         this.clock = clock;
+contention = new ContentionMonitor(clock, this::computeRecentShare);
         secondNumber = Math.floorDiv(clock.getMonotonicMillis(), 1000);
     }
 
-    public void registerHandler(NodeEnvironment environment) {
+    public ContentionMonitor getContention() {
+return contention;
+}
+
+public void registerHandlers(NodeEnvironment environment) {
+environment.getTransport().registerHandler(TenantMethods.READ_CONTENTION, request -> CompletableFuture.completedFuture(contention.createReport(request)));
         environment
                 .getTransport()
                 .registerHandler(
@@ -85,18 +92,13 @@ public final class WorkspaceMeter {
         return WorkspaceRankings.rankValues(ratesById, TenantMethods.MAX_RANKING_SIZE);
     }
 
-    /** Returns the {@code limit} highest shares, from 0 to 1, of the busy time in this second and the previous one. */
-    public WorkspaceRanking rankRecentShares(int limit) {
-        Map<String, Double> sharesById = new HashMap<>();
-        synchronized (this) {
-            advanceTime();
-            long totalNanos =
-                    currentSecond.getTotal(UsageMeasure.BUSY_NANOS) + previousSecond.getTotal(UsageMeasure.BUSY_NANOS);
-            currentSecond.collectValues(UsageMeasure.BUSY_NANOS, 1.0 / (double) totalNanos, sharesById);
-            previousSecond.collectValues(UsageMeasure.BUSY_NANOS, 1.0 / (double) totalNanos, sharesById);
-        }
-        return WorkspaceRankings.rankValues(sharesById, limit);
-    }
+/** Returns the workspace's share, from 0 to 1, of the busy time in this second and the previous one. */
+synchronized double computeRecentShare(String workspaceId) {
+advanceTime();
+UsageMeasure busy = UsageMeasure.BUSY_NANOS;
+return (double) (currentSecond.getSum(workspaceId, busy) + previousSecond.getSum(workspaceId, busy))
+/ (double) Math.max(1, currentSecond.getTotal(busy) + previousSecond.getTotal(busy));
+}
 
     private long countSecondsInWindow(long sliceNumber) {
         return (sliceNumber + 1) * SECONDS_PER_SLICE - (secondNumber + 1 - WINDOW_SECONDS);

@@ -1,0 +1,100 @@
+package com.worthwise.gateway.admission;
+
+import com.worthwise.protocol.message.LatencyCounts;
+/**
+ * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
+ *
+ * <p>The window is infinite until the suspect's requests have queued for a second, it dominates a node's cost, and other workspaces
+ * are slow. Then each slow request of another workspace shrinks it, and each fast one enlarges it, which balances where about 3% are
+ * slow. A suspect that sends less than three times what is served can be the cluster's regular load, so it yields only to requests
+ * that are late.
+ */
+final class FloodWindow {
+    private static final int MIN_QUEUEING_PERIOD_COUNT = 4;
+    private static final int MIN_SLOW_COUNT = 3;
+    private static final int IDLE_PERIOD_COUNT = 12;
+    private static final double SLOW_FACTOR = 0.75;
+    private static final double FAST_FACTOR = 1.01;
+    private static final double UNCONTENDED_FACTOR = 1.5;
+
+    /** The requests of a period count as this many, so that the speed of the control does not depend on their rate. */
+    private static final double NOMINAL_REQUEST_COUNT = 10;
+
+    private static final double MAX_REQUEST_WEIGHT = 2;
+    private static final double MIN_FLOOD_SIZE = 0.125;
+    private static final double HISTORY_WEIGHT = 0.8;
+
+    private double size = Double.POSITIVE_INFINITY;
+    private int queueingPeriodCount;
+    private int quietPeriodCount;
+    private int slowCount;
+    private int periodsWithoutOthersCount;
+    private double recentServedCount;
+    private double recentRefusedCount;
+
+    /**
+     * What the suspect's requests did in one period.
+     *
+     * @param queueing true if one was slow, was refused, or waited for the window
+     */
+    record Demand(boolean queueing, int servedCount, int refusedCount, int peakRunningCount) {}
+
+    /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
+    double getSize() {
+        return size;
+    }
+
+    boolean isLimited() {
+        return Double.isFinite(size);
+    }
+
+    /** Returns true if no request has queued for so long that the workspace is no suspect any more. */
+    boolean isExpired() {
+        return quietPeriodCount >= (isLimited() ? IDLE_PERIOD_COUNT : MIN_QUEUEING_PERIOD_COUNT);
+    }
+
+    void recordPeriod(Demand demand, Contention contention) {
+        quietPeriodCount = demand.queueing() ? 0 : quietPeriodCount + 1;
+        recentServedCount = HISTORY_WEIGHT * recentServedCount + demand.servedCount();
+        recentRefusedCount = HISTORY_WEIGHT * recentRefusedCount + demand.refusedCount();
+        periodsWithoutOthersCount = contention.counts().isEmpty() ? periodsWithoutOthersCount + 1 : 0;
+        boolean flooding = recentRefusedCount > 2 * recentServedCount;
+        if (!isLimited()) {
+            boolean sustained = quietPeriodCount < 2 && contention.dominant();
+            queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
+            slowCount = sustained ? slowCount + contention.counts().stream().mapToInt(LatencyCounts::getSlowCount).sum() : 0;
+            if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT || slowCount < MIN_SLOW_COUNT || computeFactor(contention, flooding) >= 1) {
+                return;
+            }
+        }
+        // A window that the requests do not fill must not grow, or it would take long to become effective again.
+        double maxSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
+        size = Math.clamp(Math.min(size, maxSize) * computeFactor(contention, flooding), flooding ? MIN_FLOOD_SIZE : Math.min(size, 1), maxSize);
+        if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT) {
+            size = Double.POSITIVE_INFINITY;
+            queueingPeriodCount = 0;
+            slowCount = 0;
+        }
+    }
+
+    private double computeFactor(Contention contention, boolean flooding) {
+        if (periodsWithoutOthersCount >= IDLE_PERIOD_COUNT) {
+            return UNCONTENDED_FACTOR;
+        }
+        if (!contention.dominant()) {
+            return Math.pow(FAST_FACTOR, NOMINAL_REQUEST_COUNT);
+        }
+        return contention.counts().stream()
+                .mapToDouble(counts -> {
+                    int delayedCount = flooding ? counts.getSlowCount() : counts.getLateCount();
+                    if (!flooding && counts.getSlowCount() == 0) {
+                        return UNCONTENDED_FACTOR;
+                    }
+                    double weight = Math.min(MAX_REQUEST_WEIGHT, NOMINAL_REQUEST_COUNT / counts.getRequestCount());
+                    return Math.pow(SLOW_FACTOR, weight * delayedCount)
+                            * Math.pow(FAST_FACTOR, weight * (counts.getRequestCount() - delayedCount));
+                })
+                .min()
+                .orElse(1);
+    }
+}

@@ -1,0 +1,139 @@
+package com.worthwise.routing.tenant;
+
+import java.util.ArrayDeque;
+import com.google.protobuf.ByteString;
+import com.worthwise.runtime.Clock;
+import java.util.concurrent.ConcurrentHashMap;
+import com.worthwise.protocol.message.ContentionReport;
+import com.worthwise.protocol.message.ContentionRequest;
+import java.util.Deque;
+import java.time.Duration;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.LatencyCounts;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+/**
+ * Tells the gateways how one node serves the other workspaces, while some are suspected of a flood. Thread-safe.
+ *
+ * <p>Without suspects it samples the durations of searches. While a gateway polls it, it stops sampling, and counts the requests
+ * that take clearly longer than those samples.
+ */
+public final class ContentionMonitor {
+    /** The period of the counts in a report, and so the interval at which a gateway polls. */
+    public static final Duration PERIOD = Duration.ofMillis(250);
+
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int MAX_SAMPLE_COUNT = 512;
+    private static final int MIN_SAMPLE_COUNT = 20;
+    private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** A flood is suspected within this time, so that later samples can include its effect. */
+    private static final long DETECTION_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long LATE_SEARCH_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long LATE_REQUEST_NANOS = Duration.ofMillis(250).toNanos();
+
+    private final Clock clock;
+    private final ToDoubleFunction<String> getShare;
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private final Map<String, Long> expiryNanosBySuspectId = new ConcurrentHashMap<>();
+
+    /** It equals {@code !expiryNanosBySuspectId.isEmpty()}, and is read without the lock. */
+    private volatile boolean contended;
+
+    private long slowSearchNanos;
+    private long periodNumber;
+    private ContentionReport.Builder currentCounts = ContentionReport.newBuilder();
+    private ContentionReport previousCounts = ContentionReport.getDefaultInstance();
+
+    private record Sample(String workspaceId, long endNanos, long durationNanos) {}
+
+    ContentionMonitor(Clock clock, ToDoubleFunction<String> getShare) {
+        this.clock = clock;
+        this.getShare = getShare;
+    }
+
+    /** Records a complete search that took {@code durationNanos} after its embedding. */
+    public synchronized void recordSearch(String workspaceId, long durationNanos) {
+        long nowNanos = advanceTime();
+        if (contended) {
+            if (!expiryNanosBySuspectId.containsKey(workspaceId)) {
+                countRequest(
+                        currentCounts.getSearchesBuilder(),
+                        durationNanos > slowSearchNanos,
+                        durationNanos > Math.max(slowSearchNanos, LATE_SEARCH_NANOS));
+            }
+        } else if (samples.isEmpty() || nowNanos - samples.getLast().endNanos() >= SAMPLE_INTERVAL_NANOS) {
+            samples.add(new Sample(workspaceId, nowNanos, durationNanos));
+            if (samples.size() > MAX_SAMPLE_COUNT) {
+                samples.removeFirst();
+            }
+        }
+    }
+
+    /** Records a request for one document, or any that was {@code refused} for overload. */
+    public void recordRequest(String workspaceId, long durationNanos, boolean refused) {
+        if (contended && !expiryNanosBySuspectId.containsKey(workspaceId)) {
+            boolean late = refused || durationNanos > LATE_REQUEST_NANOS;
+            synchronized (this) {
+                advanceTime();
+                countRequest(currentCounts.getOtherRequestsBuilder(), late, late);
+            }
+        }
+    }
+
+    /** Returns true if there are suspects, and the workspace of {@code key} is none of them. */
+    public boolean isBystander(ByteString key) {
+        if (!contended || key.isEmpty()) {
+            return false;
+        }
+        synchronized (this) {
+            advanceTime();
+        }
+        return contended && !expiryNanosBySuspectId.containsKey(Keys.getWorkspaceId(key));
+    }
+
+    synchronized ContentionReport createReport(ContentionRequest request) {
+        long nowNanos = advanceTime();
+        ContentionReport.Builder report = previousCounts.toBuilder();
+        for (String workspaceId : request.getSuspectIdsList()) {
+            expiryNanosBySuspectId.put(workspaceId, nowNanos + SUSPICION_NANOS);
+            report.addShares(getShare.applyAsDouble(workspaceId));
+        }
+        if (!contended && request.getSuspectIdsCount() > 0) {
+            contended = true;
+            samples.removeIf(sample -> nowNanos - sample.endNanos() < DETECTION_NANOS
+                    || expiryNanosBySuspectId.containsKey(sample.workspaceId()));
+            slowSearchNanos = computeSlowSearchNanos();
+        }
+        return report.build();
+    }
+
+    /** Returns about 1.5 times the p95 of the samples. The p95 of a cold node is too high, so it counts as at most 3 medians. */
+    private long computeSlowSearchNanos() {
+        long[] durations = samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
+        return durations.length < MIN_SAMPLE_COUNT
+                ? LATE_SEARCH_NANOS
+                : Math.min(durations[durations.length * 95 / 100], 3 * durations[durations.length / 2]) * 3 / 2 + SLOW_MARGIN_NANOS;
+    }
+
+    private static void countRequest(LatencyCounts.Builder counts, boolean slow, boolean late) {
+        counts.setRequestCount(counts.getRequestCount() + 1)
+                .setSlowCount(counts.getSlowCount() + (slow ? 1 : 0))
+                .setLateCount(counts.getLateCount() + (late ? 1 : 0));
+    }
+
+    private long advanceTime() {
+        long nowNanos = clock.getMonotonicNanos();
+        long nowNumber = Math.floorDiv(nowNanos, PERIOD.toNanos());
+        if (contended && nowNumber != periodNumber) {
+            previousCounts = nowNumber == periodNumber + 1 ? currentCounts.build() : ContentionReport.getDefaultInstance();
+            currentCounts = ContentionReport.newBuilder();
+            expiryNanosBySuspectId.values().removeIf(expiryNanos -> expiryNanos - nowNanos < 0);
+            contended = !expiryNanosBySuspectId.isEmpty();
+        }
+        periodNumber = nowNumber;
+        return nowNanos;
+    }
+}
