@@ -5,13 +5,13 @@ import com.worthwise.protocol.message.LatencyCounts;
  * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
  *
  * <p>The window is infinite until the suspect's requests have queued for a second, it dominates a node's cost, and other workspaces
- * are slow. Then each slow request of another workspace shrinks it, and each fast one enlarges it, which balances where about 3% are
+ * are active. Then each slow request of another workspace shrinks it, and each fast one enlarges it, which balances where about 3% are
  * slow. A suspect that sends less than three times what is served can be the cluster's regular load, so it yields only to requests
  * that are late.
  */
 final class FloodWindow {
     private static final int MIN_QUEUEING_PERIOD_COUNT = 4;
-    private static final int MIN_SLOW_COUNT = 3;
+    private static final int MIN_LATE_COUNT = 3;
     private static final int IDLE_PERIOD_COUNT = 12;
     private static final double SLOW_FACTOR = 0.75;
     private static final double FAST_FACTOR = 1.01;
@@ -27,7 +27,7 @@ final class FloodWindow {
     private double size = Double.POSITIVE_INFINITY;
     private int queueingPeriodCount;
     private int quietPeriodCount;
-    private int slowCount;
+    private int lateCount;
     private int periodsWithoutOthersCount;
     private double recentServedCount;
     private double recentRefusedCount;
@@ -59,21 +59,27 @@ final class FloodWindow {
         recentRefusedCount = HISTORY_WEIGHT * recentRefusedCount + demand.refusedCount();
         periodsWithoutOthersCount = contention.counts().isEmpty() ? periodsWithoutOthersCount + 1 : 0;
         boolean flooding = recentRefusedCount > 2 * recentServedCount;
-        if (!isLimited()) {
-            boolean sustained = quietPeriodCount < 2 && contention.dominant();
-            queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
-            slowCount = sustained ? slowCount + contention.counts().stream().mapToInt(LatencyCounts::getSlowCount).sum() : 0;
-            if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT || slowCount < MIN_SLOW_COUNT || computeFactor(contention, flooding) >= 1) {
-                return;
-            }
-        }
+if (!isLimited()) {
+boolean sustained = quietPeriodCount < 2 && contention.dominant();
+queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
+lateCount = sustained ? lateCount + contention.counts().stream().mapToInt(LatencyCounts::getLateCount).sum() : 0;
+if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT || contention.counts().isEmpty()) {
+return;
+}
+if (flooding) {
+// The other workspaces' usual latency can be unknown, and shows only at a small window.
+size = MIN_FLOOD_SIZE;
+} else if (lateCount < MIN_LATE_COUNT || computeFactor(contention, false) >= 1) {
+return;
+}
+}
         // A window that the requests do not fill must not grow, or it would take long to become effective again.
         double maxSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
         size = Math.clamp(Math.min(size, maxSize) * computeFactor(contention, flooding), flooding ? MIN_FLOOD_SIZE : Math.min(size, 1), maxSize);
         if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT) {
             size = Double.POSITIVE_INFINITY;
             queueingPeriodCount = 0;
-            slowCount = 0;
+            lateCount = 0;
         }
     }
 

@@ -1,5 +1,6 @@
 package com.worthwise.routing.tenant;
 
+import java.util.Collection;
 import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.Clock;
@@ -15,8 +16,9 @@ import java.util.function.ToDoubleFunction;
 /**
  * Tells the gateways how one node serves the other workspaces, while some are suspected of a flood. Thread-safe.
  *
- * <p>Without suspects it samples the durations of searches. While a gateway polls it, it stops sampling, and counts the requests
- * that take clearly longer than those samples.
+ * <p>Without suspects it samples the durations of searches. While a gateway polls it, it counts the requests that take
+ * clearly longer than those samples. The samples can be missing, or be those of a cold node, so faster searches during the
+ * contention lower that threshold.
  */
 public final class ContentionMonitor {
     /** The period of the counts in a report, and so the interval at which a gateway polls. */
@@ -24,7 +26,7 @@ public final class ContentionMonitor {
 
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int MAX_SAMPLE_COUNT = 512;
-    private static final int MIN_SAMPLE_COUNT = 20;
+    private static final int MIN_SAMPLE_COUNT = 40;
     private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     /** A flood is suspected within this time, so that later samples can include its effect. */
@@ -37,6 +39,7 @@ public final class ContentionMonitor {
     private final Clock clock;
     private final ToDoubleFunction<String> getShare;
     private final Deque<Sample> samples = new ArrayDeque<>();
+private final Deque<Sample> contendedSamples = new ArrayDeque<>();
     private final Map<String, Long> expiryNanosBySuspectId = new ConcurrentHashMap<>();
 
     /** It equals {@code !expiryNanosBySuspectId.isEmpty()}, and is read without the lock. */
@@ -57,20 +60,24 @@ public final class ContentionMonitor {
     /** Records a complete search that took {@code durationNanos} after its embedding. */
     public synchronized void recordSearch(String workspaceId, long durationNanos) {
         long nowNanos = advanceTime();
-        if (contended) {
-            if (!expiryNanosBySuspectId.containsKey(workspaceId)) {
-                countRequest(
-                        currentCounts.getSearchesBuilder(),
-                        durationNanos > slowSearchNanos,
-                        durationNanos > Math.max(slowSearchNanos, LATE_SEARCH_NANOS));
-            }
-        } else if (samples.isEmpty() || nowNanos - samples.getLast().endNanos() >= SAMPLE_INTERVAL_NANOS) {
-            samples.add(new Sample(workspaceId, nowNanos, durationNanos));
-            if (samples.size() > MAX_SAMPLE_COUNT) {
-                samples.removeFirst();
-            }
-        }
-    }
+if (expiryNanosBySuspectId.containsKey(workspaceId)) {
+return;
+}
+if (contended) {
+countRequest(currentCounts.getSearchesBuilder(), durationNanos > slowSearchNanos, durationNanos > Math.max(slowSearchNanos, LATE_SEARCH_NANOS));
+}
+Deque<Sample> target = contended ? contendedSamples : samples;
+if (target.isEmpty() || nowNanos - target.getLast().endNanos() >= SAMPLE_INTERVAL_NANOS) {
+target.add(new Sample(workspaceId, nowNanos, durationNanos));
+}
+if (samples.size() > MAX_SAMPLE_COUNT) {
+samples.removeFirst();
+}
+if (contendedSamples.size() == MIN_SAMPLE_COUNT) {
+slowSearchNanos = Math.min(slowSearchNanos, computeSlowSearchNanos(contendedSamples));
+contendedSamples.clear();
+}
+}
 
     /** Records a request for one document, or any that was {@code refused} for overload. */
     public void recordRequest(String workspaceId, long durationNanos, boolean refused) {
@@ -105,13 +112,13 @@ public final class ContentionMonitor {
             contended = true;
             samples.removeIf(sample -> nowNanos - sample.endNanos() < DETECTION_NANOS
                     || expiryNanosBySuspectId.containsKey(sample.workspaceId()));
-            slowSearchNanos = computeSlowSearchNanos();
+            slowSearchNanos = computeSlowSearchNanos(samples);
         }
         return report.build();
     }
 
     /** Returns about 1.5 times the p95 of the samples. The p95 of a cold node is too high, so it counts as at most 3 medians. */
-    private long computeSlowSearchNanos() {
+    private static long computeSlowSearchNanos(Collection<Sample> samples) {
         long[] durations = samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
         return durations.length < MIN_SAMPLE_COUNT
                 ? LATE_SEARCH_NANOS
