@@ -95,12 +95,17 @@ final class ClusterBootstrap {
         }
         List<NodeView> nodes = listUpNodes();
         String reason = findWaitReason(nodes);
+List<InitialPlacement.PartitionLayout> layouts = List.of();
+if (reason.isEmpty()) {
+layouts = InitialPlacement.createLayout(nodes, computePartitionCount(nodes));
+reason = ReplicaLimits.findLayoutProblem(layouts, registry);
+}
         if (!reason.equals(waitReason) && !reason.isEmpty()) {
             LOGGER.info("initial placement: {}", reason);
         }
         waitReason = reason;
         if (reason.isEmpty()) {
-            planCluster(nodes);
+            planCluster(layouts, nodes.size());
         }
     }
 
@@ -127,7 +132,7 @@ final class ClusterBootstrap {
                 : "";
     }
 
-    private void planCluster(List<NodeView> nodes) {
+    private int computePartitionCount(List<NodeView> nodes) {
         int partitionCount = context.settings.get(ControlSettings.INITIAL_PARTITION_COUNT);
         if (partitionCount == 0) {
             partitionCount = 2
@@ -135,16 +140,20 @@ final class ClusterBootstrap {
                             .filter(node -> node.roles().contains(Role.LOG))
                             .count();
         }
-        LOGGER.info("placing {} partitions on {} nodes", partitionCount, nodes.size());
+        return partitionCount;
+}
+
+private void planCluster(List<InitialPlacement.PartitionLayout> layouts, int nodeCount) {
+LOGGER.info("placing {} partitions on {} nodes", layouts.size(), nodeCount);
         ControllerCommand.Builder command = ControllerCommand.newBuilder();
-        long lastId = partitionCount;
+        long lastId = layouts.size();
         // The empty name of the embedder default sorts first.
         String embedder = registry.getNodes().stream()
                 .flatMap(node -> node.models.stream())
                 .map(ModelRecord::getEmbedder)
                 .min(Comparator.naturalOrder())
                 .orElse(EmbedderNames.DEFAULT);
-        for (InitialPlacement.PartitionLayout layout : InitialPlacement.createLayout(nodes, partitionCount)) {
+        for (InitialPlacement.PartitionLayout layout : layouts) {
             long partitionId = command.getPlannedPartitionsCount() + 1L;
             PlannedPartition.Builder partition = command.addPlannedPartitionsBuilder()
                     .setPartitionId(partitionId)

@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.worthwise.routing.NodeHealth;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.control.message.ControllerCommand;
@@ -89,7 +90,11 @@ final class LeaderContext {
         return observedMillis;
     }
 
-    long getWallClockMillis() {
+    boolean isCpuSaturated() {
+return NodeHealth.isCpuSaturated(environment);
+}
+
+long getWallClockMillis() {
         return environment.getClock().getWallClockMillis();
     }
 

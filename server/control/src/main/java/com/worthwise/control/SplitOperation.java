@@ -95,7 +95,10 @@ final class SplitOperation extends Operation {
             return;
         }
         SplitProgress split = record.getSplit();
-        if (store == Role.LOG && !split.getWorkspaceKey().isEmpty()) {
+        String limitProblem = ReplicaLimits.findSplitProblem(store, cluster.partitions().getPartition(split.getRange().getStartKey()), cluster.registry());
+if (!limitProblem.isEmpty()) {
+failSplit("too many replicas: " + limitProblem);
+} else if (store == Role.LOG && !split.getWorkspaceKey().isEmpty()) {
             // A request makes one boundary, whereas isolating a hot workspace needs both.
             adoptSplitKeys(
                     Stream.of(split.getRange().getStartKey(), split.getRange().getEndKey())
@@ -133,9 +136,7 @@ final class SplitOperation extends Operation {
             return;
         }
         boolean ofWorkspace = !record.getSplit().getWorkspaceKey().isEmpty();
-        if (record.getAutomatic()) {
-            listPendingSplits().forEach(split -> backoff.deferSubject(split.subject()));
-        }
+        
         String reason;
         if (store == Role.LOG) {
             reason = ofWorkspace
@@ -146,8 +147,15 @@ final class SplitOperation extends Operation {
                     ? "no " + storeName + " shard holds two or more documents of the workspace"
                     : "the " + storeName + " shard holds fewer than two documents";
         }
-        finishOperation(OperationStatus.State.FAILED, "nothing to split: " + reason);
-    }
+        failSplit("nothing to split: " + reason);
+}
+
+private void failSplit(String detail) {
+if (record.getAutomatic()) {
+listPendingSplits().forEach(split -> backoff.deferSubject(split.subject()));
+}
+finishOperation(OperationStatus.State.FAILED, detail);
+}
 
     private Subject getSubject(ByteString key) {
         long partitionId = cluster.partitions().getPartition(key).partitionId;

@@ -27,7 +27,10 @@ final class TrackedNode {
     /** Of the last heartbeat without a {@link #fault}. */
     long heartbeatMillis;
 
-    /** Why the node counts as silent, or an empty string. It is set by {@link FaultyNodeDetector}. */
+    /** Until when the node is known to have run, while an overload delayed its heartbeats. Set by {@link OverloadedNodeDetector}. */
+long overloadedMillis;
+
+/** Why the node counts as silent, or an empty string. It is set by {@link FaultyNodeDetector}. */
     String fault = "";
 
     int failedProbeCount;
@@ -49,7 +52,8 @@ final class TrackedNode {
     /** The embedders in the settings of a vector or gateway node. */
     List<ModelRecord> models = List.of();
 
-    long freeDiskBytes;
+    int maxReplicaCount = Integer.MAX_VALUE;
+long freeDiskBytes;
     long totalDiskBytes;
     List<String> quarantinedReplicaNames = List.of();
     VersionStatus versions = VersionStatus.getDefaultInstance();
@@ -90,7 +94,12 @@ final class TrackedNode {
                         && !replica.status.getEmbedder().equals(embedder));
     }
 
-    boolean hasReplicas() {
+    /** Returns the number of further replicas that fit the node's memory. It is negative if the node has too many. */
+int countFreeReplicaSlots() {
+return maxReplicaCount - storeReplicas.size() - groupReplicas.size();
+}
+
+boolean hasReplicas() {
         return !storeReplicas.isEmpty() || !groupReplicas.isEmpty();
     }
 
@@ -127,6 +136,7 @@ final class TrackedNode {
             stores.put(status.getReplicaId(), current);
         }
         erasure = heartbeat.getErasure();
+maxReplicaCount = heartbeat.getMaxReplicaCount() == 0 ? Integer.MAX_VALUE : heartbeat.getMaxReplicaCount();
         storeReplicas = stores;
         Map<Long, GroupReplica> groups = new HashMap<>();
         heartbeat.getPartitionReplicasList().forEach(status -> recordGroupReplica(groups, status, nowMillis));

@@ -137,6 +137,9 @@ final class AdmissionPool {
 
         @Override
         public synchronized void reserveBytes(long byteCount) {
+if (memory.getAmount() + byteCount > memory.getMaxAmount()) {
+throw ApiException.ofExceededLimit("the memory of the request", memory.getMaxAmount(), "bytes at this gateway: send less, or raise node.memory");
+}
             if (guaranteedBytes > 0 && !released && memory.getAmount() + byteCount < guaranteedBytes) {
                 memory.setAmount(memory.getAmount() + byteCount);
             } else {

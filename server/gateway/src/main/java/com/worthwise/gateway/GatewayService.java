@@ -75,7 +75,7 @@ private final FloodGate floodGate;
         metrics = new GatewayMetrics(context.environment().getMeterRegistry());
         this.directory = directory;
         directory.setKeyListener(authenticator::replaceKeys);
-        memoryPool = new FairPool(context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS));
+        memoryPool = context.environment().getMemoryPlan().createRequestPool();
         slowLog = new SlowRequestLog(
                 clock, context.environment().getSettings().get(GatewaySettings.SLOW_REQUEST_THRESHOLD));
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);

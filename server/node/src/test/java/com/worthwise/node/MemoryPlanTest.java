@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.runtime.http.HttpHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,13 +37,14 @@ final class MemoryPlanTest {
     }
 
     @Test
-    @ExpectedToFail("One request at a time may exceed gateway.max_in_flight_bytes without a bound")
+    
     void oneRequestCannotTakeTheHeapOfTheSmallestNode() {
         MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 512L << 20);
-        FairPool requestMemory = new FairPool(plan.getBytes(HeapBudget.REQUESTS));
+        FairPool requestMemory = plan.createRequestPool();
 
         try (FairPool.Lease lease = requestMemory.openLease()) {
             assertThat(lease.tryGrow(plan.heapBytes() / 2)).isFalse();
+assertThat(lease.tryGrow(2L * HttpHandler.MAX_BODY_BYTES)).isTrue();
         }
     }
 

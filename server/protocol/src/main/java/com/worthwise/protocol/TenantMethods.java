@@ -1,5 +1,6 @@
 package com.worthwise.protocol;
 
+import com.worthwise.protocol.message.CpuStatus;
 import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.ContentionRequest;
 import com.google.protobuf.Empty;
@@ -48,6 +49,9 @@ public final class TenantMethods {
     /** Any node: what the suspects cost it, and how it serves the other workspaces. */
 public static final RpcMethod<ContentionRequest, ContentionReport> READ_CONTENTION =
 new RpcMethod<>(757, "read_contention", ContentionRequest.parser(), ContentionReport.parser());
+
+/** Any node. It has priority, so a node whose other network threads are overloaded answers it. */
+public static final RpcMethod<Empty, CpuStatus> GET_CPU_STATUS = new RpcMethod<>(9, "get_cpu_status", Empty.parser(), CpuStatus.parser());
 
 private TenantMethods() {}
 }

@@ -39,6 +39,7 @@ public final class ControllerLink {
     private final NodeDescriptor node;
     private final List<String> seedAddresses;
     private final EventLoop loop;
+private final int maxReplicaCount;
     private final ReplicaGroupClient controller;
     private final List<Participant> participants = new ArrayList<>();
     private List<String> controllerAddresses;
@@ -57,6 +58,7 @@ public final class ControllerLink {
     public ControllerLink(NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
         this.environment = environment;
         this.node = node;
+maxReplicaCount = environment.getMemoryPlan().getMaxReplicaCount();
         this.seedAddresses = List.copyOf(seedAddresses);
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
@@ -108,7 +110,8 @@ public final class ControllerLink {
     private void sendHeartbeat() {
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder()
                 .setNode(node)
-                .setNeverJoined(controllerAddresses.isEmpty())
+                .setMaxReplicaCount(maxReplicaCount)
+.setNeverJoined(controllerAddresses.isEmpty())
                 .setFreeDiskBytes(environment.getDisk().getFreeBytes())
                 .setTotalDiskBytes(environment.getDisk().getTotalBytes());
         participants.forEach(participant -> participant.addToHeartbeat(heartbeat));

@@ -27,7 +27,7 @@ public record NodeContext(
         timeline.registerHandlers();
         PeerDiscovery peerDiscovery = new PeerDiscovery(environment, link, router, timeline);
         peerDiscovery.registerHandlers();
-        NodeHealth health = new NodeHealth(environment, router.getReachability());
+        NodeHealth health = new NodeHealth(environment, router.getReachability(), node.getIncarnation());
         link.addParticipant(health);
         link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
         WorkspaceMeter meter = new WorkspaceMeter(environment.getClock());

@@ -64,7 +64,12 @@ public record ClusterView(
             boolean draining,
             long freeDiskBytes,
             long totalDiskBytes,
-            VectorCapacity vectorCapacity) {
+            VectorCapacity vectorCapacity, boolean atReplicaLimit) {
+/** Describes a node that has memory for further replicas. */
+public NodeView(String address, List<Role> roles, String failureDomain, Health health, boolean draining, long freeDiskBytes, long totalDiskBytes, VectorCapacity vectorCapacity) {
+this(address, roles, failureDomain, health, draining, freeDiskBytes, totalDiskBytes, vectorCapacity, false);
+}
+
         /** Describes a node whose capacity for vectors is unknown, and so no constraint. */
         public NodeView(
                 String address,

@@ -461,7 +461,8 @@ final class NodePool {
         Health health = load.node.health();
         return load.isRetained()
                 && (priority == Priority.REQUIRED ? health.isUp() : health == Health.STABLE)
-                && load.incomingCopyCount < getCopyLimit(priority)
+                && !load.node.atReplicaLimit()
+&& load.incomingCopyCount < getCopyLimit(priority)
                 && hasDiskSpace(load, 0, priority);
     }
 

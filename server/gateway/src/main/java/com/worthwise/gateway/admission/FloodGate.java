@@ -1,5 +1,7 @@
 package com.worthwise.gateway.admission;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.runtime.Clock;
 import java.util.Comparator;
@@ -29,7 +31,8 @@ import com.worthwise.protocol.TenantMethods;
  * its requests run. Work that never starts occupies no later queue, core or disk. Without suspects, a request costs one lookup.
  */
 public final class FloodGate {
-    private static final int MIN_IN_FLIGHT_COUNT = 8;
+    private static final Logger LOGGER = LoggerFactory.getLogger(FloodGate.class);
+private static final int MIN_IN_FLIGHT_COUNT = 8;
     private static final int MAX_QUEUE_COUNT = 64;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
@@ -127,7 +130,17 @@ public final class FloodGate {
         }
     }
 
-    private void pollNodes() {
+    private void finishPeriod(Flow flow, Contention contention) {
+FloodQueue queue = Objects.requireNonNull(queuesByFlow.get(flow));
+boolean wasLimited = queue.isLimited();
+if (!queue.finishPeriod(contention)) {
+queuesByFlow.remove(flow);
+} else if (!wasLimited && queue.isLimited()) {
+LOGGER.info("throttling a workspace that delays others: workspace_id={} kind={}", ApiException.quoteInput(flow.workspaceId()), flow.kind());
+}
+}
+
+private void pollNodes() {
         List<Flow> flows;
         synchronized (this) {
             flows = List.copyOf(queuesByFlow.keySet());
@@ -142,9 +155,7 @@ public final class FloodGate {
                 .thenAccept(result -> {
                     for (Flow flow : flows) {
                         Contention contention = Contention.fromReports(result.responses(), suspectIds.indexOf(flow.workspaceId()));
-                        if (!Objects.requireNonNull(queuesByFlow.get(flow)).finishPeriod(contention)) {
-                            queuesByFlow.remove(flow);
-                        }
+                        finishPeriod(flow, contention);
                     }
                 })
                 .whenComplete((_, _) -> interval.thenRun(this::pollNodes));

@@ -101,7 +101,7 @@ class SlowTenantSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only one request at a time may exceed its share, and nothing evicts one that waits")
+    
     void waitingRequestAboveItsShareLeavesMemoryForAPutOfAnotherKey() {
         // A search with the largest filter and principals is charged more than the memory of the smallest gateway.
         tryHoldBytes(slowKey, "POST", "/v1/workspaces/slow/search", 128 << 20);
