@@ -130,7 +130,7 @@ final class ControllerState {
         return counters.getAppliedIndex();
     }
 
-    /** Returns the log index of the last change of a partition record or API key. Read it before those. */
+    /** Returns the log index of the last change of a partition record, node record or API key. Read it before those. */
     long getDirectoryVersion() {
         return counters.getDirectoryVersion();
     }
@@ -267,7 +267,10 @@ final class ControllerState {
         }
         command.getNodesList()
                 .forEach(node -> putRow(batch, StateRow.newBuilder().setNode(node)));
-        if (command.hasPartition() && publishPartition(batch, index, command.getPartition())) {
+        if (command.getNodesCount() + command.getForgottenAddressesCount() > 0) {
+next.setDirectoryVersion(index);
+}
+if (command.hasPartition() && publishPartition(batch, index, command.getPartition())) {
             next.setDirectoryVersion(index);
         }
         if (command.getPlannedPartitionsCount() > 0) {

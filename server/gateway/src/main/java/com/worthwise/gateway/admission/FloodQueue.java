@@ -21,7 +21,7 @@ final class FloodQueue {
     private final RequestKind kind;
     private final Clock clock;
     private final EventLoop timer;
-    private final FloodWindow window = new FloodWindow();
+    private final FloodWindow window;
     private final Deque<Waiter> waiters = new ArrayDeque<>();
     private int runningCount;
     private double meanDurationNanos;
@@ -39,6 +39,7 @@ final class FloodQueue {
 
     FloodQueue(RequestKind kind, Clock clock, EventLoop timer) {
         this.kind = kind;
+window = new FloodWindow(kind);
         this.clock = clock;
         this.timer = timer;
     }

@@ -1,5 +1,6 @@
 package com.worthwise.gateway.admission;
 
+import com.worthwise.routing.tenant.ContentionMonitor;
 import com.worthwise.protocol.message.LatencyCounts;
 /**
  * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
@@ -24,10 +25,12 @@ final class FloodWindow {
     private static final double MIN_FLOOD_SIZE = 0.125;
     private static final double HISTORY_WEIGHT = 0.8;
 
-    private double size = Double.POSITIVE_INFINITY;
+    private final RequestKind kind;
+private double size = Double.POSITIVE_INFINITY;
     private int queueingPeriodCount;
     private int quietPeriodCount;
     private int lateCount;
+private int fastPeriodCount;
     private int periodsWithoutOthersCount;
     private double recentServedCount;
     private double recentRefusedCount;
@@ -39,7 +42,11 @@ final class FloodWindow {
      */
     record Demand(boolean queueing, int servedCount, int refusedCount, int peakRunningCount) {}
 
-    /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
+    FloodWindow(RequestKind kind) {
+this.kind = kind;
+}
+
+/** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
     double getSize() {
         return size;
     }
@@ -58,7 +65,10 @@ final class FloodWindow {
         recentServedCount = HISTORY_WEIGHT * recentServedCount + demand.servedCount();
         recentRefusedCount = HISTORY_WEIGHT * recentRefusedCount + demand.refusedCount();
         periodsWithoutOthersCount = contention.counts().isEmpty() ? periodsWithoutOthersCount + 1 : 0;
-        boolean flooding = recentRefusedCount > 2 * recentServedCount;
+        if (!contention.counts().isEmpty()) {
+fastPeriodCount = contention.counts().stream().allMatch(counts -> counts.getSlowCount() == 0) ? fastPeriodCount + 1 : 0;
+}
+boolean flooding = recentRefusedCount > 2 * recentServedCount;
 if (!isLimited()) {
 boolean sustained = quietPeriodCount < 2 && contention.dominant();
 queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
@@ -71,6 +81,10 @@ if (flooding) {
 size = MIN_FLOOD_SIZE;
 } else if (lateCount < MIN_LATE_COUNT || computeFactor(contention, false) >= 1) {
 return;
+} else {
+// By Little's law, this many running requests sustain the served rate without queueing.
+double servedPerNano = recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
+size = Math.max(1, servedPerNano * (double) kind.queueingNanos);
 }
 }
         // A window that the requests do not fill must not grow, or it would take long to become effective again.
@@ -84,7 +98,7 @@ return;
     }
 
     private double computeFactor(Contention contention, boolean flooding) {
-        if (periodsWithoutOthersCount >= IDLE_PERIOD_COUNT) {
+        if (periodsWithoutOthersCount >= IDLE_PERIOD_COUNT || (fastPeriodCount >= IDLE_PERIOD_COUNT && size < 1)) {
             return UNCONTENDED_FACTOR;
         }
         if (!contention.dominant()) {

@@ -1,5 +1,6 @@
 package com.worthwise.routing.tenant;
 
+import java.util.Collections;
 import java.util.Collection;
 import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ public final class ContentionMonitor {
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int MAX_SAMPLE_COUNT = 512;
     private static final int MIN_SAMPLE_COUNT = 40;
+private static final int MAX_THRESHOLD_COUNT = 16;
     private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     /** A flood is suspected within this time, so that later samples can include its effect. */
@@ -40,12 +42,17 @@ public final class ContentionMonitor {
     private final ToDoubleFunction<String> getShare;
     private final Deque<Sample> samples = new ArrayDeque<>();
 private final Deque<Sample> contendedSamples = new ArrayDeque<>();
+
+/** Each is derived from {@link #MIN_SAMPLE_COUNT} searches during the contention. */
+private final Deque<Long> recentThresholds = new ArrayDeque<>();
+
     private final Map<String, Long> expiryNanosBySuspectId = new ConcurrentHashMap<>();
 
     /** It equals {@code !expiryNanosBySuspectId.isEmpty()}, and is read without the lock. */
     private volatile boolean contended;
 
-    private long slowSearchNanos;
+    private long initialSlowSearchNanos;
+private long slowSearchNanos;
     private long periodNumber;
     private ContentionReport.Builder currentCounts = ContentionReport.newBuilder();
     private ContentionReport previousCounts = ContentionReport.getDefaultInstance();
@@ -74,7 +81,11 @@ if (samples.size() > MAX_SAMPLE_COUNT) {
 samples.removeFirst();
 }
 if (contendedSamples.size() == MIN_SAMPLE_COUNT) {
-slowSearchNanos = Math.min(slowSearchNanos, computeSlowSearchNanos(contendedSamples));
+recentThresholds.add(computeSlowSearchNanos(contendedSamples));
+if (recentThresholds.size() > MAX_THRESHOLD_COUNT) {
+recentThresholds.removeFirst();
+}
+slowSearchNanos = Math.min(initialSlowSearchNanos, Collections.min(recentThresholds));
 contendedSamples.clear();
 }
 }
@@ -112,17 +123,19 @@ contendedSamples.clear();
             contended = true;
             samples.removeIf(sample -> nowNanos - sample.endNanos() < DETECTION_NANOS
                     || expiryNanosBySuspectId.containsKey(sample.workspaceId()));
-            slowSearchNanos = computeSlowSearchNanos(samples);
+            initialSlowSearchNanos = computeSlowSearchNanos(samples);
+slowSearchNanos = initialSlowSearchNanos;
+recentThresholds.clear();
         }
         return report.build();
     }
 
-    /** Returns about 1.5 times the p95 of the samples. The p95 of a cold node is too high, so it counts as at most 3 medians. */
+    /** Returns about 1.5 times the p95 of the samples.  */
     private static long computeSlowSearchNanos(Collection<Sample> samples) {
         long[] durations = samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
         return durations.length < MIN_SAMPLE_COUNT
                 ? LATE_SEARCH_NANOS
-                : Math.min(durations[durations.length * 95 / 100], 3 * durations[durations.length / 2]) * 3 / 2 + SLOW_MARGIN_NANOS;
+                : durations[durations.length * 95 / 100] * 3 / 2 + SLOW_MARGIN_NANOS;
     }
 
     private static void countRequest(LatencyCounts.Builder counts, boolean slow, boolean late) {
