@@ -95,11 +95,11 @@ final class ClusterBootstrap {
         }
         List<NodeView> nodes = listUpNodes();
         String reason = findWaitReason(nodes);
-List<InitialPlacement.PartitionLayout> layouts = List.of();
-if (reason.isEmpty()) {
-layouts = InitialPlacement.createLayout(nodes, computePartitionCount(nodes));
-reason = ReplicaLimits.findLayoutProblem(layouts, registry);
-}
+        List<InitialPlacement.PartitionLayout> layouts = List.of();
+        if (reason.isEmpty()) {
+            layouts = InitialPlacement.createLayout(nodes, computePartitionCount(nodes));
+            reason = ReplicaLimits.findLayoutProblem(layouts, registry);
+        }
         if (!reason.equals(waitReason) && !reason.isEmpty()) {
             LOGGER.info("initial placement: {}", reason);
         }
@@ -141,10 +141,10 @@ reason = ReplicaLimits.findLayoutProblem(layouts, registry);
                             .count();
         }
         return partitionCount;
-}
+    }
 
-private void planCluster(List<InitialPlacement.PartitionLayout> layouts, int nodeCount) {
-LOGGER.info("placing {} partitions on {} nodes", layouts.size(), nodeCount);
+    private void planCluster(List<InitialPlacement.PartitionLayout> layouts, int nodeCount) {
+        LOGGER.info("placing {} partitions on {} nodes", layouts.size(), nodeCount);
         ControllerCommand.Builder command = ControllerCommand.newBuilder();
         long lastId = layouts.size();
         // The empty name of the embedder default sorts first.

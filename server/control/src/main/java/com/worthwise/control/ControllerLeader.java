@@ -98,7 +98,7 @@ final class ControllerLeader {
         runRound();
         announceToDownNodes();
         faultyNodes.start();
-new OverloadedNodeDetector(context, registry).start();
+        new OverloadedNodeDetector(context, registry).start();
     }
 
     void stop() {

@@ -268,9 +268,9 @@ final class ControllerState {
         command.getNodesList()
                 .forEach(node -> putRow(batch, StateRow.newBuilder().setNode(node)));
         if (command.getNodesCount() + command.getForgottenAddressesCount() > 0) {
-next.setDirectoryVersion(index);
-}
-if (command.hasPartition() && publishPartition(batch, index, command.getPartition())) {
+            next.setDirectoryVersion(index);
+        }
+        if (command.hasPartition() && publishPartition(batch, index, command.getPartition())) {
             next.setDirectoryVersion(index);
         }
         if (command.getPlannedPartitionsCount() > 0) {

@@ -1,11 +1,11 @@
 package com.worthwise.control;
 
-import com.worthwise.routing.NodeHealth;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.NodeHealth;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -91,10 +91,10 @@ final class LeaderContext {
     }
 
     boolean isCpuSaturated() {
-return NodeHealth.isCpuSaturated(environment);
-}
+        return NodeHealth.isCpuSaturated(environment);
+    }
 
-long getWallClockMillis() {
+    long getWallClockMillis() {
         return environment.getClock().getWallClockMillis();
     }
 

@@ -242,7 +242,8 @@ final class NodeRegistry {
                         drainingAddresses.contains(node.descriptor.getAddress()),
                         node.freeDiskBytes,
                         node.totalDiskBytes,
-                        node.vectorCapacity, node.countFreeReplicaSlots() <= 0))
+                        node.vectorCapacity,
+                        node.countFreeReplicaSlots() <= 0))
                 .toList();
     }
 
@@ -295,7 +296,9 @@ final class NodeRegistry {
 
     private Health getHealth(TrackedNode node) {
         long nowMillis = context.getNowMillis();
-        long downMillis = nowMillis - Math.max(node.heartbeatMillis, node.overloadedMillis) - context.limits.failureTimeoutMillis();
+        long downMillis = nowMillis
+                - Math.max(node.heartbeatMillis, node.overloadedMillis)
+                - context.limits.failureTimeoutMillis();
         if (downMillis > 0 || !node.reported) {
             return downMillis > repairDelayMillis ? Health.LOST : Health.DOWN;
         }

@@ -1,8 +1,9 @@
 package com.worthwise.control;
 
-import java.time.Duration;
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.TenantMethods;
+import java.time.Duration;
+
 /**
  * Tells an overloaded node from a dead one. Heartbeats share the network threads of requests, so saturated cores at either end can
  * delay them for seconds. Treating the node as down would then move its leaders and copy its replicas, which adds to the overload.
@@ -27,7 +28,10 @@ final class OverloadedNodeDetector {
         context.schedule(CHECK_INTERVAL, this::start);
         for (TrackedNode node : registry.getNodes()) {
             long silenceMillis = context.getNowMillis() - node.heartbeatMillis;
-            if (node.reported && node.fault.isEmpty() && silenceMillis >= OVERDUE_MILLIS && silenceMillis < MAX_SILENCE_MILLIS) {
+            if (node.reported
+                    && node.fault.isEmpty()
+                    && silenceMillis >= OVERDUE_MILLIS
+                    && silenceMillis < MAX_SILENCE_MILLIS) {
                 queryNode(node);
             }
         }
@@ -35,10 +39,15 @@ final class OverloadedNodeDetector {
 
     private void queryNode(TrackedNode node) {
         context.handleOutcome(
-                context.callNode(node.descriptor.getAddress(), TenantMethods.GET_CPU_STATUS, Empty.getDefaultInstance(), LeaderContext.CALL_TIMEOUT),
+                context.callNode(
+                        node.descriptor.getAddress(),
+                        TenantMethods.GET_CPU_STATUS,
+                        Empty.getDefaultInstance(),
+                        LeaderContext.CALL_TIMEOUT),
                 status -> {
                     // The latest heartbeat does not describe the replicas of a new process.
-                    if (status.getIncarnation() == node.descriptor.getIncarnation() && (status.getSaturated() || context.isCpuSaturated())) {
+                    if (status.getIncarnation() == node.descriptor.getIncarnation()
+                            && (status.getSaturated() || context.isCpuSaturated())) {
                         node.overloadedMillis = context.getNowMillis();
                     }
                 },

@@ -1,12 +1,13 @@
 package com.worthwise.control;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import com.worthwise.control.planner.InitialPlacement;
-import java.util.List;
-import java.util.Map;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /**
  * Keeps settings and splits from creating more replicas than the nodes have memory for. The planner separately chooses no node at its
  * limit as a destination.
@@ -26,12 +27,14 @@ final class ReplicaLimits {
             addresses.addAll(layout.addresses());
             layout.shards().forEach(shard -> addresses.addAll(shard.addresses()));
         }
-        Map<String, Long> countsByAddress = addresses.stream().collect(Collectors.groupingBy(address -> address, Collectors.counting()));
+        Map<String, Long> countsByAddress =
+                addresses.stream().collect(Collectors.groupingBy(address -> address, Collectors.counting()));
         for (TrackedNode node : registry.getNodes()) {
             long replicaCount = countsByAddress.getOrDefault(node.descriptor.getAddress(), 0L);
             if (replicaCount > node.maxReplicaCount) {
-                return "node " + node.descriptor.getName() + " would have " + replicaCount + " replicas, but has memory for "
-                        + node.maxReplicaCount + ": lower " + ControlSettings.INITIAL_PARTITION_COUNT.key() + ", or raise node.memory";
+                return "node " + node.descriptor.getName() + " would have " + replicaCount
+                        + " replicas, but has memory for " + node.maxReplicaCount + ": lower "
+                        + ControlSettings.INITIAL_PARTITION_COUNT.key() + ", or raise node.memory";
             }
         }
         return "";
@@ -47,7 +50,8 @@ final class ReplicaLimits {
         List<TrackedNode> fullNodes = candidates.stream()
                 .filter(node -> node.countFreeReplicaSlots() <= RESERVED_SHARE * node.maxReplicaCount)
                 .toList();
-        if (candidates.size() - fullNodes.size() >= Math.min(candidates.size(), PlannerLimits.getReplicationFactor(store))) {
+        if (candidates.size() - fullNodes.size()
+                >= Math.min(candidates.size(), PlannerLimits.getReplicationFactor(store))) {
             return "";
         }
         TrackedNode node = fullNodes.getFirst();

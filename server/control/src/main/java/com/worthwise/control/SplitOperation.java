@@ -95,10 +95,11 @@ final class SplitOperation extends Operation {
             return;
         }
         SplitProgress split = record.getSplit();
-        String limitProblem = ReplicaLimits.findSplitProblem(store, cluster.partitions().getPartition(split.getRange().getStartKey()), cluster.registry());
-if (!limitProblem.isEmpty()) {
-failSplit("too many replicas: " + limitProblem);
-} else if (store == Role.LOG && !split.getWorkspaceKey().isEmpty()) {
+        String limitProblem = ReplicaLimits.findSplitProblem(
+                store, cluster.partitions().getPartition(split.getRange().getStartKey()), cluster.registry());
+        if (!limitProblem.isEmpty()) {
+            failSplit("too many replicas: " + limitProblem);
+        } else if (store == Role.LOG && !split.getWorkspaceKey().isEmpty()) {
             // A request makes one boundary, whereas isolating a hot workspace needs both.
             adoptSplitKeys(
                     Stream.of(split.getRange().getStartKey(), split.getRange().getEndKey())
@@ -136,7 +137,7 @@ failSplit("too many replicas: " + limitProblem);
             return;
         }
         boolean ofWorkspace = !record.getSplit().getWorkspaceKey().isEmpty();
-        
+
         String reason;
         if (store == Role.LOG) {
             reason = ofWorkspace
@@ -148,14 +149,14 @@ failSplit("too many replicas: " + limitProblem);
                     : "the " + storeName + " shard holds fewer than two documents";
         }
         failSplit("nothing to split: " + reason);
-}
+    }
 
-private void failSplit(String detail) {
-if (record.getAutomatic()) {
-listPendingSplits().forEach(split -> backoff.deferSubject(split.subject()));
-}
-finishOperation(OperationStatus.State.FAILED, detail);
-}
+    private void failSplit(String detail) {
+        if (record.getAutomatic()) {
+            listPendingSplits().forEach(split -> backoff.deferSubject(split.subject()));
+        }
+        finishOperation(OperationStatus.State.FAILED, detail);
+    }
 
     private Subject getSubject(ByteString key) {
         long partitionId = cluster.partitions().getPartition(key).partitionId;

@@ -28,9 +28,9 @@ final class TrackedNode {
     long heartbeatMillis;
 
     /** Until when the node is known to have run, while an overload delayed its heartbeats. Set by {@link OverloadedNodeDetector}. */
-long overloadedMillis;
+    long overloadedMillis;
 
-/** Why the node counts as silent, or an empty string. It is set by {@link FaultyNodeDetector}. */
+    /** Why the node counts as silent, or an empty string. It is set by {@link FaultyNodeDetector}. */
     String fault = "";
 
     int failedProbeCount;
@@ -53,7 +53,7 @@ long overloadedMillis;
     List<ModelRecord> models = List.of();
 
     int maxReplicaCount = Integer.MAX_VALUE;
-long freeDiskBytes;
+    long freeDiskBytes;
     long totalDiskBytes;
     List<String> quarantinedReplicaNames = List.of();
     VersionStatus versions = VersionStatus.getDefaultInstance();
@@ -95,11 +95,11 @@ long freeDiskBytes;
     }
 
     /** Returns the number of further replicas that fit the node's memory. It is negative if the node has too many. */
-int countFreeReplicaSlots() {
-return maxReplicaCount - storeReplicas.size() - groupReplicas.size();
-}
+    int countFreeReplicaSlots() {
+        return maxReplicaCount - storeReplicas.size() - groupReplicas.size();
+    }
 
-boolean hasReplicas() {
+    boolean hasReplicas() {
         return !storeReplicas.isEmpty() || !groupReplicas.isEmpty();
     }
 
@@ -136,7 +136,7 @@ boolean hasReplicas() {
             stores.put(status.getReplicaId(), current);
         }
         erasure = heartbeat.getErasure();
-maxReplicaCount = heartbeat.getMaxReplicaCount() == 0 ? Integer.MAX_VALUE : heartbeat.getMaxReplicaCount();
+        maxReplicaCount = heartbeat.getMaxReplicaCount() == 0 ? Integer.MAX_VALUE : heartbeat.getMaxReplicaCount();
         storeReplicas = stores;
         Map<Long, GroupReplica> groups = new HashMap<>();
         heartbeat.getPartitionReplicasList().forEach(status -> recordGroupReplica(groups, status, nowMillis));

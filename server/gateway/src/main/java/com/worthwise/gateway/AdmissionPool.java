@@ -1,5 +1,6 @@
 package com.worthwise.gateway;
 
+import com.worthwise.gateway.admission.StartThrottle;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
@@ -32,6 +33,7 @@ final class AdmissionPool {
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final LongAdder reservedBytes = new LongAdder();
     private volatile boolean closed;
+    private @Nullable StartThrottle startThrottle;
 
     private record Tenant(String poolName, Object owner) {}
 
@@ -50,6 +52,11 @@ final class AdmissionPool {
         metrics.registerInFlightGauges(name, this::getRequestCount, reservedBytes::sum);
     }
 
+    /** Call it before the first request. */
+    void setStartThrottle(StartThrottle startThrottle) {
+        this.startThrottle = startThrottle;
+    }
+
     /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
     void assignWorkspace(FairPool.Lease memory, String workspaceId) {
         requireMemory(memory.tryAssignTenant(new Tenant(name, workspaceId), workspaceId));
@@ -65,6 +72,11 @@ final class AdmissionPool {
 
     /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */
     Permit admitRequest(@Nullable String workspaceId, FairPool.Lease memory) {
+        if (startThrottle != null
+                && workspaceId != null
+                && startThrottle.refusesRequest(() -> isLightWorkspace(workspaceId))) {
+            throw new ApiException(ErrorCode.OVERLOADED, "the gateway has just started, and its cores are saturated");
+        }
         Permit permit = new Permit(memory);
         try {
             if (workspaceId != null) {
@@ -137,9 +149,12 @@ final class AdmissionPool {
 
         @Override
         public synchronized void reserveBytes(long byteCount) {
-if (memory.getAmount() + byteCount > memory.getMaxAmount()) {
-throw ApiException.ofExceededLimit("the memory of the request", memory.getMaxAmount(), "bytes at this gateway: send less, or raise node.memory");
-}
+            if (memory.getAmount() + byteCount > memory.getMaxAmount()) {
+                throw ApiException.ofExceededLimit(
+                        "the memory of the request",
+                        memory.getMaxAmount(),
+                        "bytes at this gateway: send less, or raise node.memory");
+            }
             if (guaranteedBytes > 0 && !released && memory.getAmount() + byteCount < guaranteedBytes) {
                 memory.setAmount(memory.getAmount() + byteCount);
             } else {
@@ -174,10 +189,17 @@ throw ApiException.ofExceededLimit("the memory of the request", memory.getMaxAmo
         }
 
         long getWorkspaceRequestCount() {
-return slot.getTenantAmount();
-}
+            return slot.getTenantAmount();
+        }
 
-/** Frees the slot. The memory stays charged until its owner closes it. */
+        /** Call it before {@link #release} if the request has succeeded. */
+        void recordSuccess() {
+            if (startThrottle != null) {
+                startThrottle.recordCompletion();
+            }
+        }
+
+        /** Frees the slot. The memory stays charged until its owner closes it. */
         void release() {
             synchronized (this) {
                 released = true;

@@ -1,16 +1,15 @@
 package com.worthwise.gateway;
 
-import com.worthwise.gateway.document.BatchApi;
-import com.worthwise.gateway.admission.FloodGate;
-import com.worthwise.gateway.admission.RequestKind;
-import java.util.function.Supplier;
 import com.worthwise.embedder.Embedder;
+import com.worthwise.gateway.admission.FloodGate;
 import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.console.ConsoleFiles;
+import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
@@ -28,7 +27,6 @@ import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
-import com.worthwise.runtime.memory.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -38,6 +36,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API: it authenticates, routes, authorizes and admits each request, in that order. Thread-safe. */
@@ -63,7 +62,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final SlowRequestLog slowLog;
     private final WorkspaceLimiter limiter;
     private final UsageRecorder usage;
-private final FloodGate floodGate;
+    private final FloodGate floodGate;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -81,13 +80,14 @@ private final FloodGate floodGate;
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
         limiter = new WorkspaceLimiter(context, broadcast);
         usage = new UsageRecorder(context.meter());
-floodGate = new FloodGate(context, broadcast);
+        floodGate = new FloodGate(context, broadcast);
         routes = new RouteTable(context, embedders, directory, metrics, broadcast, limiter);
     }
 
     @Override
     public void start() {
         limiter.start();
+        routes.start();
         context.environment()
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
@@ -131,9 +131,9 @@ floodGate = new FloodGate(context, broadcast);
             } else {
                 permissions.requireWorkspace(workspaceId);
                 route.pool().assignWorkspace(memory, workspaceId);
-if (route.isTenantRequest()) {
-floodGate.requireCapacity(route.createFlow(workspaceId));
-}
+                if (route.isTenantRequest()) {
+                    floodGate.requireCapacity(route.createFlow(workspaceId));
+                }
             }
             return null;
         } catch (ApiException e) {
@@ -151,7 +151,7 @@ floodGate.requireCapacity(route.createFlow(workspaceId));
             if (route != null && refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
                 String workspaceId = route.extractWorkspaceId(path);
                 authenticator.authenticateRequest(head.headers()).requireWorkspace(workspaceId);
-recordEarlyError(route, workspaceId, ErrorCode.OVERLOADED);
+                recordEarlyError(route, workspaceId, ErrorCode.OVERLOADED);
             }
             if (route != null && route.isAudited()) {
                 AuditLog.recordResponse(
@@ -232,8 +232,8 @@ recordEarlyError(route, workspaceId, ErrorCode.OVERLOADED);
             return runHandler(route, apiRequest, permissions, route.pool().admitRequest(workspaceId, memory));
         } catch (ApiException e) {
             if (route != null && workspaceId != null) {
-recordEarlyError(route, workspaceId, e.getCode());
-}
+                recordEarlyError(route, workspaceId, e.getCode());
+            }
             return CompletableFuture.completedFuture(AuditLog.recordResponse(
                     route,
                     request.uri(),
@@ -254,13 +254,14 @@ recordEarlyError(route, workspaceId, e.getCode());
         RequestTrace trace = request.getTrace();
         RequestTiming timing = request.getTiming();
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(
-                        admitted -> callHandler(route, admitted, permissions, permit),
-                        executor)
+                .thenComposeAsync(admitted -> callHandler(route, admitted, permissions, permit), executor)
                 .handle((result, failure) -> {
                     long durationNanos = clock.getMonotonicNanos() - startNanos;
-recordUsage(route, permit, result, failure, durationNanos);
-permit.release();
+                    recordUsage(route, permit, result, failure, durationNanos);
+                    if (failure == null) {
+                        permit.recordSuccess();
+                    }
+                    permit.release();
                     route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
                             ? confirmTimeline(route, result)
@@ -285,36 +286,48 @@ permit.release();
                 });
     }
 
-    private CompletableFuture<HttpResponse> callHandler(Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
-if (!route.isTenantRequest()) {
-return route.handler().handleRequest(request, permissions);
-}
-Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
-if (!floodGate.hasSuspects()) {
-return handler.get();
-}
-if (route.getKind() == RequestKind.BATCH) {
-// Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
-BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
-}
-return floodGate.runRequest(route.createFlow(permit.getWorkspaceId()), handler, routes.getBodyExecutor());
-}
+    private CompletableFuture<HttpResponse> callHandler(
+            Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
+        if (!route.isTenantRequest()) {
+            return route.handler().handleRequest(request, permissions);
+        }
+        Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(
+                permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
+        if (!floodGate.hasQueues()) {
+            return handler.get();
+        }
+        if (route.getKind() == RequestKind.BATCH) {
+            // Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
+            BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
+        }
+        return floodGate.runRequest(route.createFlow(permit.getWorkspaceId()), handler, routes.getBodyExecutor());
+    }
 
-private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {
-usage.recordError(workspaceId, code);
-if (code == ErrorCode.OVERLOADED && route.isTenantRequest()) {
-floodGate.recordEarlyRefusal(route.createFlow(workspaceId));
-}
-}
+    private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {
+        usage.recordError(workspaceId, code);
+        if (code == ErrorCode.OVERLOADED && route.isTenantRequest()) {
+            floodGate.recordEarlyRefusal(route.createFlow(workspaceId));
+        }
+    }
 
-/** The write path records the cost of each operation itself. */
-private void recordUsage(Route route, AdmissionPool.Permit permit, HttpResponse result, @Nullable Throwable failure, long durationNanos) {
-String workspaceId = permit.getWorkspaceId();
+    /** The write path records the cost of each operation itself. */
+    private void recordUsage(
+            Route route,
+            AdmissionPool.Permit permit,
+            HttpResponse result,
+            @Nullable Throwable failure,
+            long durationNanos) {
+        String workspaceId = permit.getWorkspaceId();
         if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
             return;
         }
-        floodGate.recordOutcome(route.createFlow(workspaceId), durationNanos, failure, route.isDocumentRequest(), permit::getWorkspaceRequestCount);
-if (failure == null && !route.isWrite()) {
+        floodGate.recordOutcome(
+                route.createFlow(workspaceId),
+                durationNanos,
+                failure,
+                route.isDocumentRequest(),
+                permit::getWorkspaceRequestCount);
+        if (failure == null && !route.isWrite()) {
             usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
         } else if (failure != null && ApiException.findRefusalCode(failure) != null) {
             usage.recordError(workspaceId, ErrorCode.OVERLOADED);

@@ -44,24 +44,24 @@ record Route(
     }
 
     RequestKind getKind() {
-if (scope != ApiKey.Scope.WRITE) {
-return RequestKind.READ;
-}
-if (method.equals("POST")) {
-return RequestKind.BATCH;
-}
-return method.equals("PUT") && isDocumentRequest() ? RequestKind.PUT : RequestKind.UPDATE;
-}
+        if (scope != ApiKey.Scope.WRITE) {
+            return RequestKind.READ;
+        }
+        if (method.equals("POST")) {
+            return RequestKind.BATCH;
+        }
+        return method.equals("PUT") && isDocumentRequest() ? RequestKind.PUT : RequestKind.UPDATE;
+    }
 
-FloodGate.Flow createFlow(String workspaceId) {
-return new FloodGate.Flow(workspaceId, getKind());
-}
+    FloodGate.Flow createFlow(String workspaceId) {
+        return new FloodGate.Flow(workspaceId, getKind());
+    }
 
-boolean isDocumentRequest() {
-return segments.getLast().equals("{document_id}");
-}
+    boolean isDocumentRequest() {
+        return segments.getLast().equals("{document_id}");
+    }
 
-boolean isSearch() {
+    boolean isSearch() {
         return segments.getLast().equals("search");
     }
 

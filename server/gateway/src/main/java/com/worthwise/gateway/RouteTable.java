@@ -6,6 +6,7 @@ import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.admin.TenantApi;
 import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.StartThrottle;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.document.BatchApi;
@@ -46,6 +47,7 @@ final class RouteTable {
     private final Executor bodyExecutor;
 
     private final SearchApi search;
+    private final StartThrottle startThrottle;
     private final WorkspaceLimiter limiter;
     private final List<Route> routes = new ArrayList<>();
 
@@ -71,6 +73,10 @@ final class RouteTable {
         updatePool = new AdmissionPool("update", maxWriteCount, metrics);
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
+        startThrottle =
+                new StartThrottle(context.environment(), () -> putPool.getRequestCount() + readPool.getRequestCount());
+        putPool.setStartThrottle(startThrottle);
+        readPool.setStartThrottle(startThrottle);
 
         addWriteRoutes(
                 context,
@@ -114,6 +120,10 @@ final class RouteTable {
 
     ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {
         return new ForwardedSearchHandler(search, readPool, memoryPool);
+    }
+
+    void start() {
+        startThrottle.start();
     }
 
     Executor getBodyExecutor() {

@@ -1,11 +1,11 @@
 package com.worthwise.node;
 
-import com.worthwise.runtime.http.HttpHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.log.LogSettings;
 import com.worthwise.runtime.RuntimeSettings;
+import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.memory.FairPool;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.MemoryPlan;
@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryPlanTest {
     private static final long MIB = 1 << 20;
@@ -37,14 +36,13 @@ final class MemoryPlanTest {
     }
 
     @Test
-    
     void oneRequestCannotTakeTheHeapOfTheSmallestNode() {
         MemoryPlan plan = MemoryPlan.forTotalBytes(Settings.DEFAULTS, 512L << 20);
         FairPool requestMemory = plan.createRequestPool();
 
         try (FairPool.Lease lease = requestMemory.openLease()) {
             assertThat(lease.tryGrow(plan.heapBytes() / 2)).isFalse();
-assertThat(lease.tryGrow(2L * HttpHandler.MAX_BODY_BYTES)).isTrue();
+            assertThat(lease.tryGrow(2L * HttpHandler.MAX_BODY_BYTES)).isTrue();
         }
     }
 

@@ -1,9 +1,9 @@
 package com.worthwise.protocol;
 
-import com.worthwise.protocol.message.CpuStatus;
+import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.ContentionRequest;
-import com.google.protobuf.Empty;
+import com.worthwise.protocol.message.CpuStatus;
 import com.worthwise.protocol.message.ListLargestWorkspacesRequest;
 import com.worthwise.protocol.message.RateReport;
 import com.worthwise.protocol.message.ReadUsageRequest;
@@ -47,11 +47,12 @@ public final class TenantMethods {
                     756, "list_largest_workspaces", ListLargestWorkspacesRequest.parser(), WorkspaceRanking.parser());
 
     /** Any node: what the suspects cost it, and how it serves the other workspaces. */
-public static final RpcMethod<ContentionRequest, ContentionReport> READ_CONTENTION =
-new RpcMethod<>(757, "read_contention", ContentionRequest.parser(), ContentionReport.parser());
+    public static final RpcMethod<ContentionRequest, ContentionReport> READ_CONTENTION =
+            new RpcMethod<>(757, "read_contention", ContentionRequest.parser(), ContentionReport.parser());
 
-/** Any node. It has priority, so a node whose other network threads are overloaded answers it. */
-public static final RpcMethod<Empty, CpuStatus> GET_CPU_STATUS = new RpcMethod<>(9, "get_cpu_status", Empty.parser(), CpuStatus.parser());
+    /** Any node. It has priority, so a node whose other network threads are overloaded answers it. */
+    public static final RpcMethod<Empty, CpuStatus> GET_CPU_STATUS =
+            new RpcMethod<>(9, "get_cpu_status", Empty.parser(), CpuStatus.parser());
 
-private TenantMethods() {}
+    private TenantMethods() {}
 }

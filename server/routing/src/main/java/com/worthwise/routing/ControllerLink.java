@@ -39,7 +39,7 @@ public final class ControllerLink {
     private final NodeDescriptor node;
     private final List<String> seedAddresses;
     private final EventLoop loop;
-private final int maxReplicaCount;
+    private final int maxReplicaCount;
     private final ReplicaGroupClient controller;
     private final List<Participant> participants = new ArrayList<>();
     private List<String> controllerAddresses;
@@ -58,7 +58,7 @@ private final int maxReplicaCount;
     public ControllerLink(NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
         this.environment = environment;
         this.node = node;
-maxReplicaCount = environment.getMemoryPlan().getMaxReplicaCount();
+        maxReplicaCount = environment.getMemoryPlan().getMaxReplicaCount();
         this.seedAddresses = List.copyOf(seedAddresses);
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
@@ -111,7 +111,7 @@ maxReplicaCount = environment.getMemoryPlan().getMaxReplicaCount();
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder()
                 .setNode(node)
                 .setMaxReplicaCount(maxReplicaCount)
-.setNeverJoined(controllerAddresses.isEmpty())
+                .setNeverJoined(controllerAddresses.isEmpty())
                 .setFreeDiskBytes(environment.getDisk().getFreeBytes())
                 .setTotalDiskBytes(environment.getDisk().getTotalBytes());
         participants.forEach(participant -> participant.addToHeartbeat(heartbeat));

@@ -1,12 +1,12 @@
 package com.worthwise.routing;
 
-import java.util.concurrent.CompletableFuture;
-import com.worthwise.protocol.message.CpuStatus;
 import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.CpuStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,28 +22,36 @@ public final class NodeHealth implements ControllerLink.Participant {
 
     private static final double SATURATED_UTILIZATION = 0.9;
 
-private final NodeEnvironment environment;
-private final long incarnation;
+    private final NodeEnvironment environment;
+    private final long incarnation;
     private final LogReachability reachability;
     private volatile long diskBlockedMillis;
     private volatile boolean impaired;
-private volatile boolean saturated;
+    private volatile boolean saturated;
     private volatile String fault = "";
     private long diskRecoveryMillis = Long.MIN_VALUE;
 
     NodeHealth(NodeEnvironment environment, LogReachability reachability, long incarnation) {
-this.incarnation = incarnation;
+        this.incarnation = incarnation;
         this.environment = environment;
         this.reachability = reachability;
     }
 
     /** Returns true if the node has no idle core. It can read files. */
-public static boolean isCpuSaturated(NodeEnvironment environment) {
-return environment.getCpuUtilization() >= SATURATED_UTILIZATION;
-}
+    public static boolean isCpuSaturated(NodeEnvironment environment) {
+        return Math.max(environment.getCpuUtilization(), environment.getProcessCpuUtilization())
+                >= SATURATED_UTILIZATION;
+    }
 
-public void start() {
-environment.getTransport().registerHandler(TenantMethods.GET_CPU_STATUS, _ -> CompletableFuture.completedFuture(CpuStatus.newBuilder().setIncarnation(incarnation).setSaturated(saturated).build()));
+    public void start() {
+        environment
+                .getTransport()
+                .registerHandler(
+                        TenantMethods.GET_CPU_STATUS,
+                        _ -> CompletableFuture.completedFuture(CpuStatus.newBuilder()
+                                .setIncarnation(incarnation)
+                                .setSaturated(saturated)
+                                .build()));
         environment.getTimer().scheduleRepeatedly(CHECK_INTERVAL, this::runCheck);
     }
 
@@ -78,7 +86,7 @@ environment.getTransport().registerHandler(TenantMethods.GET_CPU_STATUS, _ -> Co
 
     /** The age is counted in checks, so a pause of the process does not add to it. */
     private void runCheck() {
-saturated = isCpuSaturated(environment);
+        saturated = isCpuSaturated(environment);
         long nowMillis = environment.getClock().getMonotonicMillis();
         diskBlockedMillis = environment.getDisk().getPendingOperations().checkOldestAge() * CHECK_INTERVAL.toMillis();
         if (diskBlockedMillis >= BLOCKED_DISK_MILLIS) {

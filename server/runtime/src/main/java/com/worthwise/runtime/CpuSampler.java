@@ -12,10 +12,17 @@ final class CpuSampler {
     private long sampleNanos;
     private long sampleCpuNanos = system.getProcessCpuTime();
     private double utilization;
+    private double processCoreCount;
 
     CpuSampler(Clock clock) {
         this.clock = clock;
         sampleNanos = clock.getMonotonicNanos();
+    }
+
+    /** Returns the number of cores that this process keeps busy. */
+    synchronized double getProcessCoreCount() {
+        getUtilization();
+        return processCoreCount;
     }
 
     /** Returns the utilization of the machine or container, or that of the cores which this process may use if that is higher. */
@@ -24,6 +31,7 @@ final class CpuSampler {
         if (elapsedNanos >= INTERVAL_NANOS) {
             long cpuNanos = system.getProcessCpuTime();
             double coreCount = (double) (cpuNanos - sampleCpuNanos) / elapsedNanos;
+            processCoreCount = coreCount;
             // getCpuLoad is negative if it is unknown.
             utilization = Math.clamp(Math.max(system.getCpuLoad(), coreCount / system.getAvailableProcessors()), 0, 1);
             sampleNanos += elapsedNanos;

@@ -44,6 +44,11 @@ public interface NodeEnvironment {
         return 0;
     }
 
+    /** The same for this process alone, relative to its own cores if its machine runs several nodes. It can exceed 1. */
+    default double getProcessCpuUtilization() {
+        return getCpuUtilization();
+    }
+
     /** Returns a new generator for use by one thread. Its sequence differs between starts of a node. */
     RandomGenerator createRandom();
 

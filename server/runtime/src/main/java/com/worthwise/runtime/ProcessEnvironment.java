@@ -168,6 +168,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     }
 
     @Override
+    public double getProcessCpuUtilization() {
+        return cpuSampler.getProcessCoreCount() / getOwnCoreCount();
+    }
+
+    @Override
     public RandomGenerator createRandom() {
         return new SplittableRandom(seedSource.nextLong());
     }

@@ -64,11 +64,20 @@ public record ClusterView(
             boolean draining,
             long freeDiskBytes,
             long totalDiskBytes,
-            VectorCapacity vectorCapacity, boolean atReplicaLimit) {
-/** Describes a node that has memory for further replicas. */
-public NodeView(String address, List<Role> roles, String failureDomain, Health health, boolean draining, long freeDiskBytes, long totalDiskBytes, VectorCapacity vectorCapacity) {
-this(address, roles, failureDomain, health, draining, freeDiskBytes, totalDiskBytes, vectorCapacity, false);
-}
+            VectorCapacity vectorCapacity,
+            boolean atReplicaLimit) {
+        /** Describes a node that has memory for further replicas. */
+        public NodeView(
+                String address,
+                List<Role> roles,
+                String failureDomain,
+                Health health,
+                boolean draining,
+                long freeDiskBytes,
+                long totalDiskBytes,
+                VectorCapacity vectorCapacity) {
+            this(address, roles, failureDomain, health, draining, freeDiskBytes, totalDiskBytes, vectorCapacity, false);
+        }
 
         /** Describes a node whose capacity for vectors is unknown, and so no constraint. */
         public NodeView(

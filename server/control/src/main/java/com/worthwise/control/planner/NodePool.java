@@ -462,7 +462,7 @@ final class NodePool {
         return load.isRetained()
                 && (priority == Priority.REQUIRED ? health.isUp() : health == Health.STABLE)
                 && !load.node.atReplicaLimit()
-&& load.incomingCopyCount < getCopyLimit(priority)
+                && load.incomingCopyCount < getCopyLimit(priority)
                 && hasDiskSpace(load, 0, priority);
     }
 

@@ -1,38 +1,40 @@
 package com.worthwise.gateway.admission;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.worthwise.gateway.http.ApiException;
-import com.worthwise.runtime.Clock;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import com.worthwise.routing.tenant.ContentionMonitor;
-import com.worthwise.protocol.message.ContentionRequest;
-import java.time.Duration;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.ContentionReport;
+import com.worthwise.protocol.message.ContentionRequest;
+import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.tenant.ContentionMonitor;
+import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
-import java.util.concurrent.Executor;
 import com.worthwise.runtime.Futures;
 import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.Map;
-import com.worthwise.routing.NodeContext;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import com.worthwise.protocol.TenantMethods;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps a workspace's flood from delaying the others. Thread-safe.
  *
- * <p>A workspace becomes a suspect when many of its requests are in flight, and they are slow or refused. The gateway then polls all
- * nodes for the suspect's measured cost and for the latency of the other workspaces, and a {@link FloodWindow} decides how many of
- * its requests run. Work that never starts occupies no later queue, core or disk. Without suspects, a request costs one lookup.
+ * <p>When many requests of a workspace are in flight, and they are slow or refused, the gateway polls all nodes for its measured
+ * cost and for the latency of the other workspaces. If it is among the most costly, it is a suspect, and a {@link FloodWindow}
+ * decides how many of its requests run. Work that never starts occupies no later queue, core or disk. Otherwise a request costs one lookup.
  */
 public final class FloodGate {
     private static final Logger LOGGER = LoggerFactory.getLogger(FloodGate.class);
-private static final int MIN_IN_FLIGHT_COUNT = 8;
+    private static final int MIN_IN_FLIGHT_COUNT = 8;
     private static final int MAX_QUEUE_COUNT = 64;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
@@ -40,7 +42,9 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
     private final EventLoop timer;
     private final NodeBroadcast broadcast;
     private final ContentionMonitor monitor;
-    private final Map<Flow, FloodQueue> queuesByFlow = new ConcurrentSkipListMap<>(Comparator.comparing(Flow::workspaceId).thenComparing(Flow::kind));
+    private final Map<Flow, FloodQueue> queuesByFlow =
+            new ConcurrentSkipListMap<>(Comparator.comparing(Flow::workspaceId).thenComparing(Flow::kind));
+    private volatile List<String> suspectIds = List.of();
     private boolean polling;
 
     /** The requests of one kind and one workspace. */
@@ -51,12 +55,17 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
         timer = context.environment().getTimer();
         this.broadcast = broadcast;
         monitor = context.meter().getContention();
-        Gauge.builder("worthwise.gateway.throttled.flows", () -> queuesByFlow.values().stream().filter(FloodQueue::isLimited).count())
-                .description("Pairs of a workspace and a kind of request that are limited because they delay other workspaces")
+        Gauge.builder(
+                        "worthwise.gateway.throttled.flows",
+                        () -> queuesByFlow.values().stream()
+                                .filter(FloodQueue::isLimited)
+                                .count())
+                .description(
+                        "Pairs of a workspace and a kind of request that are limited because they delay other workspaces")
                 .register(context.environment().getMeterRegistry());
     }
 
-    public boolean hasSuspects() {
+    public boolean hasQueues() {
         return !queuesByFlow.isEmpty();
     }
 
@@ -80,7 +89,8 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
                     long startNanos = clock.getMonotonicNanos();
                     return CompletableFuture.completedFuture(handler)
                             .thenCompose(Supplier::get)
-                            .whenComplete((_, failure) -> queue.finishRequest(clock.getMonotonicNanos() - startNanos, isOverload(failure)));
+                            .whenComplete((_, failure) ->
+                                    queue.finishRequest(clock.getMonotonicNanos() - startNanos, isOverload(failure)));
                 },
                 admission.isDone() ? Runnable::run : executor);
     }
@@ -91,10 +101,16 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
      * @param documentRequest true for a request whose duration does not depend on its parameters much
      * @param inFlightCount returns the number of requests that the workspace has in the admission pool
      */
-    public void recordOutcome(Flow flow, long durationNanos, @Nullable Throwable failure, boolean documentRequest, LongSupplier inFlightCount) {
+    public void recordOutcome(
+            Flow flow,
+            long durationNanos,
+            @Nullable Throwable failure,
+            boolean documentRequest,
+            LongSupplier inFlightCount) {
         boolean refused = isOverload(failure);
-        if ((refused || durationNanos > flow.kind().queueingNanos) && inFlightCount.getAsLong() >= MIN_IN_FLIGHT_COUNT) {
-            suspectFlow(flow);
+        if ((refused || durationNanos > flow.kind().queueingNanos)
+                && inFlightCount.getAsLong() >= MIN_IN_FLIGHT_COUNT) {
+            trackFlow(flow);
         }
         if (refused || (documentRequest && failure == null)) {
             monitor.recordRequest(flow.workspaceId(), durationNanos, refused);
@@ -113,7 +129,7 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
         return failure != null && ApiException.findRefusalCode(failure) == ErrorCode.OVERLOADED;
     }
 
-    private void suspectFlow(Flow flow) {
+    private void trackFlow(Flow flow) {
         FloodQueue queue = queuesByFlow.get(flow);
         if (queue != null) {
             queue.recordQueueing();
@@ -130,34 +146,54 @@ private static final int MIN_IN_FLIGHT_COUNT = 8;
         }
     }
 
-    private void finishPeriod(Flow flow, Contention contention) {
-FloodQueue queue = Objects.requireNonNull(queuesByFlow.get(flow));
-boolean wasLimited = queue.isLimited();
-if (!queue.finishPeriod(contention)) {
-queuesByFlow.remove(flow);
-} else if (!wasLimited && queue.isLimited()) {
-LOGGER.info("throttling a workspace that delays others: workspace_id={} kind={}", ApiException.quoteInput(flow.workspaceId()), flow.kind());
-}
-}
+    private void applyReports(List<Flow> flows, List<String> workspaceIds, List<ContentionReport> reports) {
+        // A throttled workspace stays a suspect, although its cost has fallen.
+        List<String> ids = flows.stream()
+                .filter(flow -> Objects.requireNonNull(queuesByFlow.get(flow)).isLimited()
+                        || Contention.isCostly(reports, workspaceIds.indexOf(flow.workspaceId())))
+                .map(Flow::workspaceId)
+                .distinct()
+                .toList();
+        suspectIds = ids;
+        List<Integer> suspectIndexes = ids.stream().map(workspaceIds::indexOf).toList();
+        for (Flow flow : flows) {
+            finishPeriod(
+                    flow, Contention.fromReports(reports, suspectIndexes, workspaceIds.indexOf(flow.workspaceId())));
+        }
+    }
 
-private void pollNodes() {
+    private void finishPeriod(Flow flow, Contention contention) {
+        FloodQueue queue = Objects.requireNonNull(queuesByFlow.get(flow));
+        boolean wasLimited = queue.isLimited();
+        if (!queue.finishPeriod(contention)) {
+            queuesByFlow.remove(flow);
+        } else if (!wasLimited && queue.isLimited()) {
+            LOGGER.info(
+                    "throttling a workspace that delays others: workspace_id={} kind={}",
+                    ApiException.quoteInput(flow.workspaceId()),
+                    flow.kind());
+        }
+    }
+
+    private void pollNodes() {
         List<Flow> flows;
         synchronized (this) {
             flows = List.copyOf(queuesByFlow.keySet());
             polling = !flows.isEmpty();
         }
         if (flows.isEmpty()) {
+            suspectIds = List.of();
             return;
         }
-        List<String> suspectIds = flows.stream().map(Flow::workspaceId).distinct().toList();
+        ContentionRequest request = ContentionRequest.newBuilder()
+                .addAllQueueingIds(
+                        flows.stream().map(Flow::workspaceId).distinct().toList())
+                .addAllSuspectIds(suspectIds)
+                .build();
         CompletableFuture<?> interval = Futures.createDelay(timer, ContentionMonitor.PERIOD);
-        broadcast.callNodes(TenantMethods.READ_CONTENTION, ContentionRequest.newBuilder().addAllSuspectIds(suspectIds).build(), POLL_TIMEOUT)
-                .thenAccept(result -> {
-                    for (Flow flow : flows) {
-                        Contention contention = Contention.fromReports(result.responses(), suspectIds.indexOf(flow.workspaceId()));
-                        finishPeriod(flow, contention);
-                    }
-                })
+        broadcast
+                .callNodes(TenantMethods.READ_CONTENTION, request, POLL_TIMEOUT)
+                .thenAccept(result -> applyReports(flows, request.getQueueingIdsList(), result.responses()))
                 .whenComplete((_, _) -> interval.thenRun(this::pollNodes));
     }
 }

@@ -1,15 +1,16 @@
 package com.worthwise.gateway.admission;
 
 import com.worthwise.gateway.http.ApiException;
+import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import com.worthwise.runtime.Clock;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import java.time.Duration;
-import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Runs the requests of one kind and one suspect within their {@link FloodWindow}, in order. Thread-safe. */
 final class FloodQueue {
     /** A client that resends at once would otherwise occupy a network thread with refusals. */
@@ -39,13 +40,15 @@ final class FloodQueue {
 
     FloodQueue(RequestKind kind, Clock clock, EventLoop timer) {
         this.kind = kind;
-window = new FloodWindow(kind);
+        window = new FloodWindow(kind);
         this.clock = clock;
         this.timer = timer;
     }
 
     static ApiException createRefusal() {
-        return new ApiException(ErrorCode.OVERLOADED, "the workspace's requests exceed its share of the cluster, and delay other workspaces");
+        return new ApiException(
+                ErrorCode.OVERLOADED,
+                "the workspace's requests exceed its share of the cluster, and delay other workspaces");
     }
 
     /** Returns a future that fails with a refusal, or else the caller must call {@link #finishRequest}. */
@@ -55,7 +58,7 @@ window = new FloodWindow(kind);
         }
         CompletableFuture<Boolean> admission = new CompletableFuture<>();
         if (isFull()) {
-recordRefusal();
+            recordRefusal();
             timer.schedule(REFUSAL_DELAY, () -> admission.completeExceptionally(createRefusal()));
         } else {
             queueing = true;
@@ -65,9 +68,9 @@ recordRefusal();
     }
 
     /** Returns true if a further request would wait too long. */
-synchronized boolean isFull() {
-return !waiters.isEmpty() && (waiters.size() + 1) * meanDurationNanos / window.getSize() > (double) kind.maxWaitNanos;
-        
+    synchronized boolean isFull() {
+        return !waiters.isEmpty()
+                && (waiters.size() + 1) * meanDurationNanos / window.getSize() > (double) kind.maxWaitNanos;
     }
 
     /** Counts a request that was refused for overload, here or elsewhere. */
@@ -87,7 +90,8 @@ return !waiters.isEmpty() && (waiters.size() + 1) * meanDurationNanos / window.g
                 recordRefusal();
             } else {
                 servedCount++;
-                meanDurationNanos += (meanDurationNanos == 0 ? 1 : DURATION_WEIGHT) * ((double) durationNanos - meanDurationNanos);
+                meanDurationNanos +=
+                        (meanDurationNanos == 0 ? 1 : DURATION_WEIGHT) * ((double) durationNanos - meanDurationNanos);
             }
             if (window.getSize() < 1 && runningCount == 0) {
                 paused = true;
@@ -101,7 +105,8 @@ return !waiters.isEmpty() && (waiters.size() + 1) * meanDurationNanos / window.g
     /** Adapts the window, and returns false if the queue is not needed any more. */
     boolean finishPeriod(Contention contention) {
         synchronized (this) {
-            window.recordPeriod(new FloodWindow.Demand(queueing, servedCount, refusedCount, peakRunningCount), contention);
+            window.recordPeriod(
+                    new FloodWindow.Demand(queueing, servedCount, refusedCount, peakRunningCount), contention);
             queueing = !waiters.isEmpty();
             servedCount = 0;
             refusedCount = 0;

@@ -1,7 +1,8 @@
 package com.worthwise.gateway.admission;
 
-import com.worthwise.routing.tenant.ContentionMonitor;
 import com.worthwise.protocol.message.LatencyCounts;
+import com.worthwise.routing.tenant.ContentionMonitor;
+
 /**
  * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
  *
@@ -26,11 +27,11 @@ final class FloodWindow {
     private static final double HISTORY_WEIGHT = 0.8;
 
     private final RequestKind kind;
-private double size = Double.POSITIVE_INFINITY;
+    private double size = Double.POSITIVE_INFINITY;
     private int queueingPeriodCount;
     private int quietPeriodCount;
     private int lateCount;
-private int fastPeriodCount;
+    private int fastPeriodCount;
     private int periodsWithoutOthersCount;
     private double recentServedCount;
     private double recentRefusedCount;
@@ -43,10 +44,10 @@ private int fastPeriodCount;
     record Demand(boolean queueing, int servedCount, int refusedCount, int peakRunningCount) {}
 
     FloodWindow(RequestKind kind) {
-this.kind = kind;
-}
+        this.kind = kind;
+    }
 
-/** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
+    /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
     double getSize() {
         return size;
     }
@@ -66,30 +67,42 @@ this.kind = kind;
         recentRefusedCount = HISTORY_WEIGHT * recentRefusedCount + demand.refusedCount();
         periodsWithoutOthersCount = contention.counts().isEmpty() ? periodsWithoutOthersCount + 1 : 0;
         if (!contention.counts().isEmpty()) {
-fastPeriodCount = contention.counts().stream().allMatch(counts -> counts.getSlowCount() == 0) ? fastPeriodCount + 1 : 0;
-}
-boolean flooding = recentRefusedCount > 2 * recentServedCount;
-if (!isLimited()) {
-boolean sustained = quietPeriodCount < 2 && contention.dominant();
-queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
-lateCount = sustained ? lateCount + contention.counts().stream().mapToInt(LatencyCounts::getLateCount).sum() : 0;
-if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT || contention.counts().isEmpty()) {
-return;
-}
-if (flooding) {
-// The other workspaces' usual latency can be unknown, and shows only at a small window.
-size = MIN_FLOOD_SIZE;
-} else if (lateCount < MIN_LATE_COUNT || computeFactor(contention, false) >= 1) {
-return;
-} else {
-// By Little's law, this many running requests sustain the served rate without queueing.
-double servedPerNano = recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
-size = Math.max(1, servedPerNano * (double) kind.queueingNanos);
-}
-}
+            fastPeriodCount = contention.counts().stream().allMatch(counts -> counts.getSlowCount() == 0)
+                    ? fastPeriodCount + 1
+                    : 0;
+        }
+        boolean flooding = recentRefusedCount > 2 * recentServedCount;
+        if (!isLimited()) {
+            boolean sustained = quietPeriodCount < 2 && contention.dominant();
+            queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
+            lateCount = sustained
+                    ? lateCount
+                            + contention.counts().stream()
+                                    .mapToInt(LatencyCounts::getLateCount)
+                                    .sum()
+                    : 0;
+            if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT
+                    || contention.counts().isEmpty()) {
+                return;
+            }
+            if (flooding) {
+                // The other workspaces' usual latency can be unknown, and shows only at a small window.
+                size = MIN_FLOOD_SIZE;
+            } else if (lateCount < MIN_LATE_COUNT || computeFactor(contention, false) >= 1) {
+                return;
+            } else {
+                // By Little's law, this many running requests sustain the served rate without queueing.
+                double servedPerNano =
+                        recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
+                size = Math.max(1, servedPerNano * (double) kind.queueingNanos);
+            }
+        }
         // A window that the requests do not fill must not grow, or it would take long to become effective again.
         double maxSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
-        size = Math.clamp(Math.min(size, maxSize) * computeFactor(contention, flooding), flooding ? MIN_FLOOD_SIZE : Math.min(size, 1), maxSize);
+        size = Math.clamp(
+                Math.min(size, maxSize) * computeFactor(contention, flooding),
+                flooding ? MIN_FLOOD_SIZE : Math.min(size, 1),
+                maxSize);
         if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT) {
             size = Double.POSITIVE_INFINITY;
             queueingPeriodCount = 0;

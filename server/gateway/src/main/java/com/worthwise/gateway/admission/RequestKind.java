@@ -1,12 +1,13 @@
 package com.worthwise.gateway.admission;
 
 import java.util.concurrent.TimeUnit;
+
 /** The kinds of request that a {@link FloodGate} limits separately, so that a workspace's flood of one does not delay its others. */
 public enum RequestKind {
     READ(100, 200),
     PUT(250, 500),
     /** An import waits for its responses, so it can be slowed down without refusals. */
-    BATCH(1000, 3000),
+    BATCH(300, 3000),
     /** Deletes and patches can revoke access, so they are refused last. */
     UPDATE(250, 5000);
 

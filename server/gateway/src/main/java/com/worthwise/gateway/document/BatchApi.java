@@ -1,11 +1,10 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.gateway.http.Identifiers;
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.admission.UsageRecorder;
@@ -14,6 +13,7 @@ import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
 import com.worthwise.gateway.metrics.GatewayMetrics;
@@ -54,14 +54,16 @@ public final class BatchApi {
     private static final long RESULT_BYTES = 512;
 
     /** The request's object, its list and the operation's object. */
-private static final int OPERATION_DEPTH = 3;
+    private static final int OPERATION_DEPTH = 3;
 
-private static final JsonFactory PEEK_FACTORY = JsonFactory.builder()
-.disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-.streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Keys.MAX_ID_BYTES).build())
-.build();
+    private static final JsonFactory PEEK_FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Keys.MAX_ID_BYTES)
+                    .build())
+            .build();
 
-private final LogWriter writer;
+    private final LogWriter writer;
     private final GatewayMetrics metrics;
     private final WorkspaceLimiter limiter;
     private final UsageRecorder usage;
@@ -106,24 +108,24 @@ private final LogWriter writer;
     }
 
     /** Returns the workspace of the first operation, if it is valid and allowed. It parses nothing behind that field. */
-public static Optional<String> findFirstWorkspace(byte[] body, Permissions permissions) {
-try (JsonParser parser = PEEK_FACTORY.createParser(body)) {
-for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-if (token == JsonToken.VALUE_STRING
-&& parser.getParsingContext().getNestingDepth() == OPERATION_DEPTH
-&& "workspace_id".equals(parser.currentName())) {
-String workspaceId = Identifiers.requireValid(parser.getText(), "workspace_id");
-permissions.requireWorkspace(workspaceId);
-return Optional.of(workspaceId);
-}
-}
-} catch (IOException | ApiException _) {
-// writeBatch reports the error.
-}
-return Optional.empty();
-}
+    public static Optional<String> findFirstWorkspace(byte[] body, Permissions permissions) {
+        try (JsonParser parser = PEEK_FACTORY.createParser(body)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.VALUE_STRING
+                        && parser.getParsingContext().getNestingDepth() == OPERATION_DEPTH
+                        && "workspace_id".equals(parser.currentName())) {
+                    String workspaceId = Identifiers.requireValid(parser.getText(), "workspace_id");
+                    permissions.requireWorkspace(workspaceId);
+                    return Optional.of(workspaceId);
+                }
+            }
+        } catch (IOException | ApiException _) {
+            // writeBatch reports the error.
+        }
+        return Optional.empty();
+    }
 
-private HttpResponse createResponse(List<WriteOutcome> outcomes) {
+    private HttpResponse createResponse(List<WriteOutcome> outcomes) {
         HttpResponse response = JsonOutput.createResponse(
                 200, json -> JsonOutput.writeObjectsField(json, "results", outcomes, this::writeOutcome));
         Map<String, String> headers = new TreeMap<>(response.headers());

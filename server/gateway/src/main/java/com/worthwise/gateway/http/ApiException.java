@@ -1,6 +1,5 @@
 package com.worthwise.gateway.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -12,6 +11,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,11 +103,11 @@ public final class ApiException extends RuntimeException {
     }
 
     /** Returns the code that {@link #fromFailure} would give, if that is the refusal of a limit or of an overload. */
-public static @Nullable ErrorCode findRefusalCode(Throwable failure) {
+    public static @Nullable ErrorCode findRefusalCode(Throwable failure) {
         return switch (Futures.unwrapFailure(failure)) {
             case ApiException exception -> exception.code.isCapacityRefusal() ? exception.code : null;
             case RpcException exception -> exception.getStatus() == RpcStatus.OVERLOADED ? ErrorCode.OVERLOADED : null;
-default -> null;
+            default -> null;
         };
     }
 

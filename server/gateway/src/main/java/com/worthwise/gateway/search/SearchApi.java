@@ -1,6 +1,5 @@
 package com.worthwise.gateway.search;
 
-import com.worthwise.routing.tenant.ContentionMonitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.embedder.Embedder;
@@ -20,6 +19,7 @@ import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRoute;
+import com.worthwise.routing.tenant.ContentionMonitor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpResponse;
@@ -46,7 +46,7 @@ public final class SearchApi {
 
     private final SearchContext context;
     private final SearchForwarder forwarder;
-private final ContentionMonitor contention;
+    private final ContentionMonitor contention;
     private final QueryModels models;
     private final DocumentExplainer explainer;
     private final SearchThrottle throttle = new SearchThrottle();
@@ -187,8 +187,8 @@ private final ContentionMonitor contention;
             Function<ShardPlan, Ranking> createRanking,
             long deadlineMillis) {
         long startMillis = context.getNowMillis();
-long startNanos = context.environment().getClock().getMonotonicNanos();
-return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
+        long startNanos = context.environment().getClock().getMonotonicNanos();
+        return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
                 .exceptionallyCompose(failure -> {
                     ApiException error = ApiException.fromFailure(failure);
                     if (error.getCode() == ErrorCode.UNAVAILABLE) {
@@ -203,7 +203,9 @@ return executeSearch(searchContext, query, workspaceKey, createRanking, deadline
                     if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
                         long nowMillis = context.getNowMillis();
                         throttle.recordResult(nowMillis - startMillis, nowMillis);
-contention.recordSearch(Keys.getWorkspaceId(workspaceKey), context.environment().getClock().getMonotonicNanos() - startNanos);
+                        contention.recordSearch(
+                                Keys.getWorkspaceId(workspaceKey),
+                                context.environment().getClock().getMonotonicNanos() - startNanos);
                     }
                     return result;
                 });

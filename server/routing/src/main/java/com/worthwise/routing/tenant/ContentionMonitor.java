@@ -1,19 +1,19 @@
 package com.worthwise.routing.tenant;
 
-import java.util.Collections;
-import java.util.Collection;
-import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
-import com.worthwise.runtime.Clock;
-import java.util.concurrent.ConcurrentHashMap;
-import com.worthwise.protocol.message.ContentionReport;
-import com.worthwise.protocol.message.ContentionRequest;
-import java.util.Deque;
-import java.time.Duration;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.LatencyCounts;
+import com.worthwise.runtime.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Tells the gateways how one node serves the other workspaces, while some are suspected of a flood. Thread-safe.
  *
@@ -28,7 +28,7 @@ public final class ContentionMonitor {
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int MAX_SAMPLE_COUNT = 512;
     private static final int MIN_SAMPLE_COUNT = 40;
-private static final int MAX_THRESHOLD_COUNT = 16;
+    private static final int MAX_THRESHOLD_COUNT = 16;
     private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
     /** A flood is suspected within this time, so that later samples can include its effect. */
@@ -39,12 +39,12 @@ private static final int MAX_THRESHOLD_COUNT = 16;
     private static final long LATE_REQUEST_NANOS = Duration.ofMillis(250).toNanos();
 
     private final Clock clock;
-    private final ToDoubleFunction<String> getShare;
-    private final Deque<Sample> samples = new ArrayDeque<>();
-private final Deque<Sample> contendedSamples = new ArrayDeque<>();
 
-/** Each is derived from {@link #MIN_SAMPLE_COUNT} searches during the contention. */
-private final Deque<Long> recentThresholds = new ArrayDeque<>();
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private final Deque<Sample> contendedSamples = new ArrayDeque<>();
+
+    /** Each is derived from {@link #MIN_SAMPLE_COUNT} searches during the contention. */
+    private final Deque<Long> recentThresholds = new ArrayDeque<>();
 
     private final Map<String, Long> expiryNanosBySuspectId = new ConcurrentHashMap<>();
 
@@ -52,43 +52,45 @@ private final Deque<Long> recentThresholds = new ArrayDeque<>();
     private volatile boolean contended;
 
     private long initialSlowSearchNanos;
-private long slowSearchNanos;
+    private long slowSearchNanos;
     private long periodNumber;
     private ContentionReport.Builder currentCounts = ContentionReport.newBuilder();
     private ContentionReport previousCounts = ContentionReport.getDefaultInstance();
 
     private record Sample(String workspaceId, long endNanos, long durationNanos) {}
 
-    ContentionMonitor(Clock clock, ToDoubleFunction<String> getShare) {
+    ContentionMonitor(Clock clock) {
         this.clock = clock;
-        this.getShare = getShare;
     }
 
     /** Records a complete search that took {@code durationNanos} after its embedding. */
     public synchronized void recordSearch(String workspaceId, long durationNanos) {
         long nowNanos = advanceTime();
-if (expiryNanosBySuspectId.containsKey(workspaceId)) {
-return;
-}
-if (contended) {
-countRequest(currentCounts.getSearchesBuilder(), durationNanos > slowSearchNanos, durationNanos > Math.max(slowSearchNanos, LATE_SEARCH_NANOS));
-}
-Deque<Sample> target = contended ? contendedSamples : samples;
-if (target.isEmpty() || nowNanos - target.getLast().endNanos() >= SAMPLE_INTERVAL_NANOS) {
-target.add(new Sample(workspaceId, nowNanos, durationNanos));
-}
-if (samples.size() > MAX_SAMPLE_COUNT) {
-samples.removeFirst();
-}
-if (contendedSamples.size() == MIN_SAMPLE_COUNT) {
-recentThresholds.add(computeSlowSearchNanos(contendedSamples));
-if (recentThresholds.size() > MAX_THRESHOLD_COUNT) {
-recentThresholds.removeFirst();
-}
-slowSearchNanos = Math.min(initialSlowSearchNanos, Collections.min(recentThresholds));
-contendedSamples.clear();
-}
-}
+        if (expiryNanosBySuspectId.containsKey(workspaceId)) {
+            return;
+        }
+        if (contended) {
+            countRequest(
+                    currentCounts.getSearchesBuilder(),
+                    durationNanos > slowSearchNanos,
+                    durationNanos > Math.max(slowSearchNanos, LATE_SEARCH_NANOS));
+        }
+        Deque<Sample> target = contended ? contendedSamples : samples;
+        if (target.isEmpty() || nowNanos - target.getLast().endNanos() >= SAMPLE_INTERVAL_NANOS) {
+            target.add(new Sample(workspaceId, nowNanos, durationNanos));
+        }
+        if (samples.size() > MAX_SAMPLE_COUNT) {
+            samples.removeFirst();
+        }
+        if (contendedSamples.size() == MIN_SAMPLE_COUNT) {
+            recentThresholds.add(computeSlowSearchNanos(contendedSamples));
+            if (recentThresholds.size() > MAX_THRESHOLD_COUNT) {
+                recentThresholds.removeFirst();
+            }
+            slowSearchNanos = Math.min(initialSlowSearchNanos, Collections.min(recentThresholds));
+            contendedSamples.clear();
+        }
+    }
 
     /** Records a request for one document, or any that was {@code refused} for overload. */
     public void recordRequest(String workspaceId, long durationNanos, boolean refused) {
@@ -112,27 +114,28 @@ contendedSamples.clear();
         return contended && !expiryNanosBySuspectId.containsKey(Keys.getWorkspaceId(key));
     }
 
-    synchronized ContentionReport createReport(ContentionRequest request) {
+    /** Renews the suspicion of {@code suspectIds}, and returns the counts of the last complete period. */
+    synchronized ContentionReport.Builder createReport(List<String> suspectIds) {
         long nowNanos = advanceTime();
-        ContentionReport.Builder report = previousCounts.toBuilder();
-        for (String workspaceId : request.getSuspectIdsList()) {
+
+        for (String workspaceId : suspectIds) {
             expiryNanosBySuspectId.put(workspaceId, nowNanos + SUSPICION_NANOS);
-            report.addShares(getShare.applyAsDouble(workspaceId));
         }
-        if (!contended && request.getSuspectIdsCount() > 0) {
+        if (!contended && !suspectIds.isEmpty()) {
             contended = true;
             samples.removeIf(sample -> nowNanos - sample.endNanos() < DETECTION_NANOS
                     || expiryNanosBySuspectId.containsKey(sample.workspaceId()));
             initialSlowSearchNanos = computeSlowSearchNanos(samples);
-slowSearchNanos = initialSlowSearchNanos;
-recentThresholds.clear();
+            slowSearchNanos = initialSlowSearchNanos;
+            recentThresholds.clear();
         }
-        return report.build();
+        return previousCounts.toBuilder();
     }
 
     /** Returns about 1.5 times the p95 of the samples.  */
     private static long computeSlowSearchNanos(Collection<Sample> samples) {
-        long[] durations = samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
+        long[] durations =
+                samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
         return durations.length < MIN_SAMPLE_COUNT
                 ? LATE_SEARCH_NANOS
                 : durations[durations.length * 95 / 100] * 3 / 2 + SLOW_MARGIN_NANOS;
@@ -148,7 +151,8 @@ recentThresholds.clear();
         long nowNanos = clock.getMonotonicNanos();
         long nowNumber = Math.floorDiv(nowNanos, PERIOD.toNanos());
         if (contended && nowNumber != periodNumber) {
-            previousCounts = nowNumber == periodNumber + 1 ? currentCounts.build() : ContentionReport.getDefaultInstance();
+            previousCounts =
+                    nowNumber == periodNumber + 1 ? currentCounts.build() : ContentionReport.getDefaultInstance();
             currentCounts = ContentionReport.newBuilder();
             expiryNanosBySuspectId.values().removeIf(expiryNanos -> expiryNanos - nowNanos < 0);
             contended = !expiryNanosBySuspectId.isEmpty();

@@ -39,11 +39,18 @@ final class UsageSketch {
     }
 
     long getSum(String workspaceId, UsageMeasure measure) {
-long[] sums = sumsById.get(workspaceId);
-return sums == null ? 0 : sums[measure.getNumber()];
-}
+        long[] sums = sumsById.get(workspaceId);
+        return sums == null ? 0 : sums[measure.getNumber()];
+    }
 
-/** Returns the exact sum over all workspaces. */
+    long findMaxSum(UsageMeasure measure) {
+        return sumsById.values().stream()
+                .mapToLong(sums -> sums[measure.getNumber()])
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the exact sum over all workspaces. */
     long getTotal(UsageMeasure measure) {
         return totals[measure.getNumber()];
     }

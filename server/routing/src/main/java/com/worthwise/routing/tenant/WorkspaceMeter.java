@@ -1,11 +1,13 @@
 package com.worthwise.routing.tenant;
 
 import com.worthwise.protocol.TenantMethods;
+import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.UsageMeasure;
 import com.worthwise.protocol.message.WorkspaceRanking;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,7 +20,7 @@ public final class WorkspaceMeter {
     private static final int WINDOW_SECONDS = 60;
 
     private final Clock clock;
-private final ContentionMonitor contention;
+    private final ContentionMonitor contention;
 
     /** The completed seconds, by their number divided by {@link #SECONDS_PER_SLICE}. */
     private final NavigableMap<Long, UsageSketch> slicesByNumber = new TreeMap<>();
@@ -29,16 +31,21 @@ private final ContentionMonitor contention;
 
     public WorkspaceMeter(Clock clock) {
         this.clock = clock;
-contention = new ContentionMonitor(clock, this::computeRecentShare);
+        contention = new ContentionMonitor(clock);
         secondNumber = Math.floorDiv(clock.getMonotonicMillis(), 1000);
     }
 
     public ContentionMonitor getContention() {
-return contention;
-}
+        return contention;
+    }
 
-public void registerHandlers(NodeEnvironment environment) {
-environment.getTransport().registerHandler(TenantMethods.READ_CONTENTION, request -> CompletableFuture.completedFuture(contention.createReport(request)));
+    public void registerHandlers(NodeEnvironment environment) {
+        environment
+                .getTransport()
+                .registerHandler(
+                        TenantMethods.READ_CONTENTION,
+                        request -> CompletableFuture.completedFuture(addRecentCosts(
+                                contention.createReport(request.getSuspectIdsList()), request.getQueueingIdsList())));
         environment
                 .getTransport()
                 .registerHandler(
@@ -92,13 +99,16 @@ environment.getTransport().registerHandler(TenantMethods.READ_CONTENTION, reques
         return WorkspaceRankings.rankValues(ratesById, TenantMethods.MAX_RANKING_SIZE);
     }
 
-/** Returns the workspace's share, from 0 to 1, of the busy time in this second and the previous one. */
-synchronized double computeRecentShare(String workspaceId) {
-advanceTime();
-UsageMeasure busy = UsageMeasure.BUSY_NANOS;
-return (double) (currentSecond.getSum(workspaceId, busy) + previousSecond.getSum(workspaceId, busy))
-/ (double) Math.max(1, currentSecond.getTotal(busy) + previousSecond.getTotal(busy));
-}
+    /** Adds the busy times of this second and the previous one to {@code report}. */
+    private synchronized ContentionReport addRecentCosts(ContentionReport.Builder report, List<String> workspaceIds) {
+        advanceTime();
+        UsageMeasure busy = UsageMeasure.BUSY_NANOS;
+        workspaceIds.forEach(
+                id -> report.addBusyNanos(currentSecond.getSum(id, busy) + previousSecond.getSum(id, busy)));
+        return report.setTotalBusyNanos(currentSecond.getTotal(busy) + previousSecond.getTotal(busy))
+                .setMaxBusyNanos(currentSecond.findMaxSum(busy) + previousSecond.findMaxSum(busy))
+                .build();
+    }
 
     private long countSecondsInWindow(long sliceNumber) {
         return (sliceNumber + 1) * SECONDS_PER_SLICE - (secondNumber + 1 - WINDOW_SECONDS);

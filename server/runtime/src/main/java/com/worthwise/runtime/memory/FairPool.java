@@ -29,7 +29,7 @@ public final class FairPool {
     private static final int LIGHT_TENANT_DIVISOR = 4;
 
     private final long capacity;
-private final long maxOversizedSum;
+    private final long maxOversizedSum;
     private final Map<Object, Account> accountsByTenant = new HashMap<>();
     private final Map<Object, Account> accountsByOwner = new HashMap<>();
     private final Map<Object, Account> accountsByClient = new HashMap<>();
@@ -56,18 +56,18 @@ private final long maxOversizedSum;
     }
 
     /** Creates a pool in which the lease that exceeds the limit has no bound. */
-public FairPool(long capacity) {
-this(capacity, Long.MAX_VALUE);
-}
+    public FairPool(long capacity) {
+        this(capacity, Long.MAX_VALUE);
+    }
 
-/**
- * Creates a pool in which a lease exceeds the limit only while all leases together hold at most {@code maxOversizedSum}. The
- * excess is then known to fit, so it does not count against other owners.
- */
-public FairPool(long capacity, long maxOversizedSum) {
-this.capacity = capacity;
-this.maxOversizedSum = maxOversizedSum;
-}
+    /**
+     * Creates a pool in which a lease exceeds the limit only while all leases together hold at most {@code maxOversizedSum}. The
+     * excess is then known to fit, so it does not count against other owners.
+     */
+    public FairPool(long capacity, long maxOversizedSum) {
+        this.capacity = capacity;
+        this.maxOversizedSum = maxOversizedSum;
+    }
 
     /** Returns an empty lease. Until {@link Lease#tryAssignTenant}, a tiny one is a tenant of its own, and larger ones are one tenant. */
     public Lease openLease() {
@@ -173,11 +173,11 @@ this.maxOversizedSum = maxOversizedSum;
         }
 
         /** Returns the most that the lease can hold, in an otherwise empty pool. */
-public long getMaxAmount() {
-return maxOversizedSum;
-}
+        public long getMaxAmount() {
+            return maxOversizedSum;
+        }
 
-public boolean tryGrow(long delta) {
+        public boolean tryGrow(long delta) {
             synchronized (FairPool.this) {
                 if (account.tenant == null
                         && amount + delta > capacity / SMALL_TENANT_DIVISOR / UNASSIGNED_LEASE_DIVISOR) {
@@ -230,14 +230,14 @@ public boolean tryGrow(long delta) {
         private boolean isWithinLimit(long delta) {
             long tenantAmount = account.amount + delta;
             long unusedAmount = capacity - usedAmount - delta;
-long clientAmount = client == null ? 0 : client.amount + delta;
-Lease oversized = oversizedLease;
-long excessAmount = oversized == null ? 0 : Math.max(0, oversized.amount - maxCountedOversizedAmount);
-if (oversized != null && maxOversizedSum != Long.MAX_VALUE && hasOtherOwner(oversized)) {
-unusedAmount += excessAmount;
-clientAmount -= client != null && client.equals(oversized.client) ? excessAmount : 0;
-excessAmount = 0;
-}
+            long clientAmount = client == null ? 0 : client.amount + delta;
+            Lease oversized = oversizedLease;
+            long excessAmount = oversized == null ? 0 : Math.max(0, oversized.amount - maxCountedOversizedAmount);
+            if (oversized != null && maxOversizedSum != Long.MAX_VALUE && hasOtherOwner(oversized)) {
+                unusedAmount += excessAmount;
+                clientAmount -= client != null && client.equals(oversized.client) ? excessAmount : 0;
+                excessAmount = 0;
+            }
             boolean smallClient = client != null && clientAmount <= capacity / SMALL_CLIENT_DIVISOR;
             if (tenantAmount > capacity / SMALL_TENANT_DIVISOR) {
                 return unusedAmount >= capacity / RESERVE_DIVISOR / (smallClient ? 2 : 1)
@@ -247,16 +247,16 @@ excessAmount = 0;
                                 || tenantAmount <= capacity / OWNER_EXEMPT_DIVISOR
                                 || account.owner.amount + delta <= OWNER_UNUSED_CAPACITY_FACTOR * unusedAmount);
             }
-            
+
             return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount)
                     && clientAmount <= (RESERVE_DIVISOR - 1) * (unusedAmount + excessAmount);
         }
 
         private boolean hasOtherOwner(Lease other) {
-return account.owner != null && !account.owner.equals(other.account.owner);
-}
+            return account.owner != null && !account.owner.equals(other.account.owner);
+        }
 
-private boolean mayExceedLimit() {
+        private boolean mayExceedLimit() {
             if (oversizedLease != null) {
                 return equals(oversizedLease);
             }

@@ -26,13 +26,13 @@ public record MemoryPlan(
     private static final long MIB = 1 << 20;
     private static final double HEAP_SHARE = 0.30;
 
-/** It leaves the smallest node enough for a batch of 32 MiB. */
-private static final double MAX_REQUEST_HEAP_SHARE = 0.35;
+    /** It leaves the smallest node enough for a batch of 32 MiB. */
+    private static final double MAX_REQUEST_HEAP_SHARE = 0.35;
 
-/** A replica takes 0.5 to 0.7 MiB outside the budgets, which is a third of this. */
-private static final long NODE_BYTES_PER_REPLICA = 2200 << 10;
+    /** A replica takes 0.5 to 0.7 MiB outside the budgets, which is a third of this. */
+    private static final long NODE_BYTES_PER_REPLICA = 2200 << 10;
 
-private static final int MIN_REPLICA_COUNT = 64;
+    private static final int MIN_REPLICA_COUNT = 64;
 
     // Such a node's searches read no rows and bypass the page cache, and it has no requests or log entries on its heap.
     private static final double VECTOR_ONLY_HEAP_SHARE = 0.12;
@@ -183,17 +183,18 @@ private static final int MIN_REPLICA_COUNT = 64;
     }
 
     /** Returns the number of log and store replicas whose fixed overhead fits the node. A node of 1 GiB has held 345 under overload. */
-public int getMaxReplicaCount() {
-return Math.clamp((totalBytes - MIN_OVERHEAD_BYTES) / NODE_BYTES_PER_REPLICA, MIN_REPLICA_COUNT, Integer.MAX_VALUE);
-}
+    public int getMaxReplicaCount() {
+        return Math.clamp(
+                (totalBytes - MIN_OVERHEAD_BYTES) / NODE_BYTES_PER_REPLICA, MIN_REPLICA_COUNT, Integer.MAX_VALUE);
+    }
 
-/** Returns the gateway's pool of {@link HeapBudget#REQUESTS}, which one request may exceed by a bounded amount. */
-public FairPool createRequestPool() {
-long capacityBytes = getBytes(HeapBudget.REQUESTS);
-return new FairPool(capacityBytes, Math.max(capacityBytes, (long) (MAX_REQUEST_HEAP_SHARE * heapBytes)));
-}
+    /** Returns the gateway's pool of {@link HeapBudget#REQUESTS}, which one request may exceed by a bounded amount. */
+    public FairPool createRequestPool() {
+        long capacityBytes = getBytes(HeapBudget.REQUESTS);
+        return new FairPool(capacityBytes, Math.max(capacityBytes, (long) (MAX_REQUEST_HEAP_SHARE * heapBytes)));
+    }
 
-/** Returns the settings with the planned value of every budget that has a setting. */
+    /** Returns the settings with the planned value of every budget that has a setting. */
     public Settings resolveSettings() {
         Map<String, String> values = new TreeMap<>(settings.values());
         for (HeapBudget budget : HeapBudget.values()) {

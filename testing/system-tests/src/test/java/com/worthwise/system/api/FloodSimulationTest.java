@@ -1,35 +1,38 @@
 package com.worthwise.system.api;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.SearchVectorsRequest;
+import com.worthwise.protocol.message.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.worthwise.protocol.message.SearchVectorsRequest;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.worthwise.protocol.message.WriteRequest;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One workspace sends ten times what a stage can do. The network delays each of that stage's messages by the time of its work. */
 @Execution(ExecutionMode.CONCURRENT)
 class FloodSimulationTest {
     private static final int CAPACITY_PER_SECOND = 50;
     private static final int TICKS_PER_SECOND = 20;
     private static final long FLOOD_WORK_NANOS = 1_000_000_000 / CAPACITY_PER_SECOND;
-    
-/** The stage's queue is bounded, as the real ones are. */
-private static final long MAX_QUEUE_NANOS = 400_000_000;
 
-private static final String FLOOD = "/v1/workspaces/flood";
+    /** The stage's queue is bounded, as the real ones are. */
+    private static final long MAX_QUEUE_NANOS = 400_000_000;
+
+    private static final String FLOOD = "/v1/workspaces/flood";
     private static final String SEARCH = "{'query': 'apple'}";
 
-    private final SimulatedApi api = new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "gateway.hedge_delay", "500ms"));
+    private final SimulatedApi api =
+            new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "gateway.hedge_delay", "500ms"));
     private final ApiClient secondGateway = api.connectToGateway("gateway-2", "api-client:2");
     private long busyUntilNanos;
     private int requestCount;
@@ -46,7 +49,10 @@ private static final String FLOOD = "/v1/workspaces/flood";
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
             long workNanos = switch (message.payload()) {
                 case SearchVectorsRequest search -> computeWorkNanos(search.getWorkspaceKey());
-                case WriteRequest write -> write.getOperationsList().stream().mapToLong(operation -> computeWorkNanos(operation.getKey())).sum();
+                case WriteRequest write ->
+                    write.getOperationsList().stream()
+                            .mapToLong(operation -> computeWorkNanos(operation.getKey()))
+                            .sum();
                 default -> 0;
             };
             if (workNanos == 0) {
@@ -54,7 +60,8 @@ private static final String FLOOD = "/v1/workspaces/flood";
             } else {
                 long nowNanos = api.simulation.getNowNanos();
                 busyUntilNanos = Math.min(Math.max(busyUntilNanos, nowNanos) + workNanos, nowNanos + MAX_QUEUE_NANOS);
-                api.simulation.schedule(Duration.ofNanos(busyUntilNanos - nowNanos), () -> deliver.accept(message.payload()));
+                api.simulation.schedule(
+                        Duration.ofNanos(busyUntilNanos - nowNanos), () -> deliver.accept(message.payload()));
             }
         });
     }
@@ -68,7 +75,8 @@ private static final String FLOOD = "/v1/workspaces/flood";
 
         assertThat(traffic.others()).allMatch(reply -> reply.status() == 200);
         // The stage is not preemptive, so a search can wait for two operations of the flood.
-        assertThat(computePercentile(traffic.others(), 99)).isLessThanOrEqualTo(usualMillis + 2 * 1000 / CAPACITY_PER_SECOND);
+        assertThat(computePercentile(traffic.others(), 99))
+                .isLessThanOrEqualTo(usualMillis + 2 * 1000 / CAPACITY_PER_SECOND);
         assertThat(selectReplies(traffic.flood(), 200)).isNotEmpty();
         assertThat(computePercentile(selectReplies(traffic.flood(), 429), 90)).isLessThan(100);
     }
@@ -78,12 +86,16 @@ private static final String FLOOD = "/v1/workspaces/flood";
         sendTraffic("put", 10 * CAPACITY_PER_SECOND, true, 10);
         sendTraffic("put", CAPACITY_PER_SECOND * 9 / 10, false, 15);
 
-        assertThat(sendTraffic("put", CAPACITY_PER_SECOND * 9 / 10, false, 5).flood()).isNotEmpty().allMatch(reply -> reply.status() == 200);
+        assertThat(sendTraffic("put", CAPACITY_PER_SECOND * 9 / 10, false, 5).flood())
+                .isNotEmpty()
+                .allMatch(reply -> reply.status() == 200);
     }
 
     @Test
     void busyWorkspaceBelowTheCapacityIsNeverRefused() {
-        assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood()).isNotEmpty().allMatch(reply -> reply.status() == 200);
+        assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood())
+                .isNotEmpty()
+                .allMatch(reply -> reply.status() == 200);
     }
 
     private static long computeWorkNanos(ByteString key) {
@@ -94,12 +106,16 @@ private static final String FLOOD = "/v1/workspaces/flood";
     private Traffic sendTraffic(String kind, int floodRate, boolean othersActive, int seconds) {
         Traffic traffic = new Traffic(new ArrayList<>(), new ArrayList<>());
         for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
-            for (int index = tick * floodRate / TICKS_PER_SECOND; index < (tick + 1) * floodRate / TICKS_PER_SECOND; index++) {
+            for (int index = tick * floodRate / TICKS_PER_SECOND;
+                    index < (tick + 1) * floodRate / TICKS_PER_SECOND;
+                    index++) {
                 recordReply(startFloodRequest(kind), traffic.flood());
             }
             api.simulation.runFor(Duration.ofMillis(7));
             if (othersActive) {
-                recordReply(secondGateway.startRequest("POST", api.workspace.getPath() + "/search", SEARCH), traffic.others());
+                recordReply(
+                        secondGateway.startRequest("POST", api.workspace.getPath() + "/search", SEARCH),
+                        traffic.others());
             }
             api.simulation.runFor(Duration.ofMillis(1000 / TICKS_PER_SECOND - 7));
         }
@@ -113,13 +129,28 @@ private static final String FLOOD = "/v1/workspaces/flood";
             case "put" -> api.client.startRequest("PUT", FLOOD + "/documents/" + documentId, "{'text': 'pear'}");
             case "patch" -> api.client.startRequest("PATCH", FLOOD + "/documents/page", Map.of("title", documentId));
             case "delete" -> api.client.startRequest("DELETE", FLOOD + "/documents/" + documentId, "");
-            default -> api.client.startRequest("POST", "/v1/batch", Map.of("operations", List.of(Map.of("op", "put", "workspace_id", "flood", "document_id", documentId, "text", "pear"))));
+            default ->
+                api.client.startRequest(
+                        "POST",
+                        "/v1/batch",
+                        Map.of(
+                                "operations",
+                                List.of(Map.of(
+                                        "op",
+                                        "put",
+                                        "workspace_id",
+                                        "flood",
+                                        "document_id",
+                                        documentId,
+                                        "text",
+                                        "pear"))));
         };
     }
 
     private void recordReply(CompletableFuture<Reply> future, List<TimedReply> replies) {
         long startMillis = api.getNowMillis();
-        future.whenComplete((reply, failure) -> replies.add(new TimedReply(failure == null ? reply.status() : 0, api.getNowMillis() - startMillis)));
+        future.whenComplete((reply, failure) ->
+                replies.add(new TimedReply(failure == null ? reply.status() : 0, api.getNowMillis() - startMillis)));
     }
 
     private static List<TimedReply> selectReplies(List<TimedReply> replies, int status) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -101,7 +100,6 @@ class SlowTenantSimulationTest {
     }
 
     @Test
-    
     void waitingRequestAboveItsShareLeavesMemoryForAPutOfAnotherKey() {
         // A search with the largest filter and principals is charged more than the memory of the smallest gateway.
         tryHoldBytes(slowKey, "POST", "/v1/workspaces/slow/search", 128 << 20);

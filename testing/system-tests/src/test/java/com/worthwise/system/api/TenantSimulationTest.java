@@ -128,15 +128,15 @@ class TenantSimulationTest {
     }
 
     @Test
-void ranksTheUsageOfAGatewayThatJoinedLater() {
-String name = api.cluster.addNode("gateway");
-api.simulation.runFor(Duration.ofSeconds(2));
-searchWorkspace(api.connectToGateway(name, "api-client:3"), "reader").requireSuccess();
+    void ranksTheUsageOfAGatewayThatJoinedLater() {
+        String name = api.cluster.addNode("gateway");
+        api.simulation.runFor(Duration.ofSeconds(2));
+        searchWorkspace(api.connectToGateway(name, "api-client:3"), "reader").requireSuccess();
 
-assertThat(listTop("searches", 10)).containsExactly("reader=0.016667");
-}
+        assertThat(listTop("searches", 10)).containsExactly("reader=0.016667");
+    }
 
-@Test
+    @Test
     void ranksByChunksAfterGrowthDeletionsAndASplit() {
         String id = api.workspace.id();
         putPage(api.client, id, "page", 3).requireSuccess();

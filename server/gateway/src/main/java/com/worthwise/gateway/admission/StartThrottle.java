@@ -1,0 +1,85 @@
+package com.worthwise.gateway.admission;
+
+import com.worthwise.routing.CounterHistory;
+import com.worthwise.runtime.NodeEnvironment;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the puts and reads in flight at a new process whose cores are saturated. Thread-safe.
+ *
+ * <p>Code that has not been compiled yet serves a fraction of the usual rate, and the compiler gets a share of the cores like any other
+ * thread. If every request is admitted, most time out after their work is done, and their threads starve the compiler. So the gateway
+ * admits only what it has recently completed in half a second, and refuses the rest before it parses them.
+ */
+public final class StartThrottle {
+    private static final Duration START_DURATION = Duration.ofMinutes(3);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final double SATURATED_UTILIZATION = 0.75;
+    private static final int MIN_WINDOW_COUNT = 48;
+    private static final long WINDOW_MILLIS = 500;
+    private static final int RATE_WINDOW_FACTOR = 4;
+
+    /** One burst, or a failover, fills the window for fewer checks. */
+    private static final int MIN_FULL_CHECK_COUNT = 3;
+
+    private static final int RELEASE_CHECK_COUNT = 8;
+
+    private final NodeEnvironment environment;
+    private final LongSupplier inFlightCount;
+    private final LongAdder completedCount = new LongAdder();
+    private final CounterHistory completions = new CounterHistory(RATE_WINDOW_FACTOR * WINDOW_MILLIS, 0);
+    private volatile long maxInFlightCount = Long.MAX_VALUE;
+    private volatile boolean refusedRecently;
+    private int fullCheckCount;
+    private int remainingLimitedCheckCount;
+
+    /** {@code inFlightCount} returns the number of admitted puts and reads. */
+    public StartThrottle(NodeEnvironment environment, LongSupplier inFlightCount) {
+        this.environment = environment;
+        this.inFlightCount = inFlightCount;
+    }
+
+    public void start() {
+        runCheck(environment.getClock().getMonotonicMillis() + START_DURATION.toMillis());
+    }
+
+    /** Returns true if a further request must be refused. A light workspace may exceed the window by half. */
+    public boolean refusesRequest(BooleanSupplier isLightWorkspace) {
+        long limit = maxInFlightCount;
+        if (limit == Long.MAX_VALUE) {
+            return false;
+        }
+        long count = inFlightCount.getAsLong();
+        boolean refused = count >= limit && (count >= limit * 3 / 2 || !isLightWorkspace.getAsBoolean());
+        if (refused) {
+            refusedRecently = true;
+        }
+        return refused;
+    }
+
+    /** Records a successful put or read. */
+    public void recordCompletion() {
+        completedCount.increment();
+    }
+
+    private void runCheck(long endMillis) {
+        long nowMillis = environment.getClock().getMonotonicMillis();
+        completions.recordValue(completedCount.sum(), nowMillis);
+        long windowCount = Math.max(
+                MIN_WINDOW_COUNT,
+                (completions.getValue() - completions.getEarlierValue(nowMillis)) / RATE_WINDOW_FACTOR);
+        boolean saturated = environment.getProcessCpuUtilization() >= SATURATED_UTILIZATION;
+        fullCheckCount = saturated && inFlightCount.getAsLong() >= windowCount ? fullCheckCount + 1 : 0;
+        remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT || (saturated && refusedRecently)
+                ? RELEASE_CHECK_COUNT
+                : Math.max(0, remainingLimitedCheckCount - 1);
+        refusedRecently = false;
+        maxInFlightCount = remainingLimitedCheckCount > 0 && nowMillis < endMillis ? windowCount : Long.MAX_VALUE;
+        if (nowMillis < endMillis) {
+            environment.getTimer().schedule(CHECK_INTERVAL, () -> runCheck(endMillis));
+        }
+    }
+}
