@@ -33,6 +33,9 @@ public final class PlaneEstimator {
     private static final double TWO_PLANE_VARIANCE = 0.16;
     private static final double EQUAL_VECTOR_VARIANCE = 0.06;
 
+    /** The cosine between a rotated vector and its two planes, which differs by about 0.01 between vectors. */
+    private static final double TWO_PLANE_COSINE = 0.935;
+
     private final CoarseQuery query;
     private final long[] queryWords;
     private final int wordCount;
@@ -158,9 +161,14 @@ public final class PlaneEstimator {
     /** Returns the distance of the plane of one vector at {@code offset}. A full code starts with its signs. */
     int computeDistance(MemorySegment bytes, long offset) {
         MemorySegment.copy(bytes, LONG, offset, blockWords, 0, wordCount);
+        return computeCopiedDistance(0);
+    }
+
+    /** Returns the distance of the plane at {@code startIndex} of {@link #blockWords}. */
+    private int computeCopiedDistance(int startIndex) {
         int distance = 0;
         for (int index = 0; index < wordCount; index++) {
-            long word = blockWords[index];
+            long word = blockWords[startIndex + index];
             distance += 8 * Long.bitCount(word ^ queryWords[index])
                     + 4 * Long.bitCount(word ^ queryWords[wordCount + index])
                     + 2 * Long.bitCount(word ^ queryWords[2 * wordCount + index])
@@ -175,11 +183,25 @@ public final class PlaneEstimator {
 
     public float estimateFromTwoPlanes(int signDistance, MemorySegment secondPlane, int position) {
         long offset = position * ((long) wordCount * Long.BYTES + Float.BYTES);
-        long distance = 2L * signDistance + computeDistance(secondPlane, offset);
-        float scale = secondPlane.get(FLOAT, offset + (long) wordCount * Long.BYTES);
-        return (float) (query.getPlanes().getMaxInnerProduct(2) - 2 * distance)
-                * query.getPlanes().scale()
-                * scale;
+        return computeTwoPlaneProduct(signDistance, computeDistance(secondPlane, offset))
+                * secondPlane.get(FLOAT, offset + (long) wordCount * Long.BYTES);
+    }
+
+    /** The same for the code at {@code offset} that {@link CodePacker} has packed with its planes, which has no scale for them. */
+    public float estimateFromPackedCode(int signDistance, MemorySegment records, long offset) {
+        MemorySegment.copy(records, LONG, offset, blockWords, 0, 2 * wordCount);
+        // A coordinate is 1 in magnitude where the two planes differ, and otherwise 3.
+        int squaredNorm = 9 * Long.SIZE * wordCount;
+        for (int index = 0; index < wordCount; index++) {
+            squaredNorm -= 8 * Long.bitCount(blockWords[index] ^ blockWords[wordCount + index]);
+        }
+        return computeTwoPlaneProduct(signDistance, computeCopiedDistance(wordCount))
+                / (float) (TWO_PLANE_COSINE * Math.sqrt(squaredNorm));
+    }
+
+    private float computeTwoPlaneProduct(int signDistance, int secondDistance) {
+        return (float) (query.getPlanes().getMaxInnerProduct(2) - 2 * (2L * signDistance + secondDistance))
+                * query.getPlanes().scale();
     }
 
     /** Returns the standard error of an estimate from 1 or 2 planes of a vector whose true score is {@code score}. */

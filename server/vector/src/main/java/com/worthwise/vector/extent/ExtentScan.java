@@ -5,6 +5,8 @@ import com.worthwise.extent.SectionCache;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.QueryVector;
 import com.worthwise.protocol.ChunkHash;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
@@ -13,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class ExtentScan {
     private static final float ESTIMATE_MARGIN = 1.5f;
     private static final float TWO_PLANE_MARGIN = 1.5f;
 
+    /** A record in memory costs no read, so it gets a wider margin. */
+    private static final float CACHED_MARGIN = 2.5f;
+
     /** The best estimates are biased upward by about this much. */
     private static final float SELECTION_BIAS = 1f;
 
@@ -37,6 +41,7 @@ final class ExtentScan {
 
     private final QueryVector query;
     private final PlaneEstimator estimator;
+    private final float twoPlaneError;
     private final ScanTarget target;
     private final Slice slice;
     private final List<MatchFinder> finders = new ArrayList<>();
@@ -47,16 +52,20 @@ final class ExtentScan {
     private final Set<EntryReference.Chunk> offeredChunks = new HashSet<>();
     private final BestScores offeredScores;
 
+    /** The exact scores so far, in a search that also needs estimates. */
+    private final Int2IntMap scoreBitsByNumber = new Int2IntOpenHashMap(0);
+
     /** The failed evaluations of liveness and filter, less the successful ones. */
     private int mismatchExcess;
 
     /** A vector whose record is on disk. */
-    private record Contender(MatchFinder finder, int vectorIndex, float estimate, float upperBound) {}
+    private record Contender(MatchFinder finder, int vectorIndex, int vectorNumber, float estimate, float upperBound) {}
 
     /** Scans the documents of {@code slice} with the unsigned hashes from {@code firstHash} through {@code lastHash}. */
     ExtentScan(QueryVector query, ScanTarget target, Slice slice, long firstHash, long lastHash) {
         this.query = query;
         estimator = new PlaneEstimator(query);
+        twoPlaneError = estimator.getStandardError(2, 0);
         this.target = target;
         this.slice = slice;
         offeredScores = new BestScores(target.getCandidateCount());
@@ -85,9 +94,10 @@ final class ExtentScan {
 
     private void scoreAllMatches() {
         List<Contender> contenders = new ArrayList<>();
+        int number = 0;
         for (MatchFinder finder : finders) {
             for (int index = 0; index < finder.source.itemCount; index++) {
-                contenders.add(new Contender(finder, index, 0, Float.POSITIVE_INFINITY));
+                contenders.add(new Contender(finder, index, number++, 0, Float.POSITIVE_INFINITY));
             }
             scoreContenders(contenders, null);
             contenders.clear();
@@ -98,16 +108,14 @@ final class ExtentScan {
         int[] distances = new int[getSourceStart(finders.size())];
         int[] numbers = SelectiveFilter.listVectorNumbers(
                 slice, target, source -> getSourceStart(slice.sources.indexOf(source)));
-        (numbers == null
-                        ? IntStream.range(0, finders.size())
-                        : Arrays.stream(numbers).map(this::findSourceIndex).distinct())
-                .forEach(index ->
-                        finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index)));
+        for (int index : listSourceIndexes(numbers)) {
+            finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index));
+        }
         DistanceOrder order =
                 new DistanceOrder(distances, numbers, EXPECTED_VISITS_PER_CANDIDATE * target.getCandidateCount());
         // It repeats only if contenders that were expected to fill the target turn out to be duplicates.
         do {
-            List<Contender> contenders = refineEstimates(visitVectors(order), distances);
+            List<Contender> contenders = refineEstimates(visitVectors(order, distances), distances);
             // The first batch predicts the final bound from its estimates, which leaves few reads for the second.
             int scoredCount = scoreContenders(contenders, offeredScores.createCopy());
             scoreContenders(contenders.subList(scoredCount, contenders.size()), null);
@@ -116,6 +124,16 @@ final class ExtentScan {
         if (estimates != null) {
             offerEstimates(distances, numbers, estimates);
         }
+    }
+
+    /** Returns the indexes of the sources that hold the vectors with {@code numbers}, or all if that is null. */
+    private int[] listSourceIndexes(int @Nullable [] numbers) {
+        if (numbers != null) {
+            return Arrays.stream(numbers).map(this::findSourceIndex).distinct().toArray();
+        }
+        int[] indexes = new int[finders.size()];
+        Arrays.setAll(indexes, index -> index);
+        return indexes;
     }
 
     /** Scores the best vectors as well as that is possible without a read. */
@@ -133,12 +151,11 @@ final class ExtentScan {
                 continue;
             }
             VectorSource source = finder.source;
-            int distance = distances[order.peekIndex()];
-            float score = source.hasVectorsInMemory()
-                    ? slice.getCachedVector(source, vectorIndex).computeScore(query)
-                    : source.secondPlane == null
-                            ? estimator.estimateFromSigns(distance)
-                            : estimator.estimateFromTwoPlanes(distance, source.secondPlane, vectorIndex);
+            float score = Float.intBitsToFloat(
+                    scoreBitsByNumber.getOrDefault(order.peekIndex(), Float.floatToRawIntBits(Float.NaN)));
+            if (Float.isNaN(score)) {
+                score = estimateScore(source, vectorIndex, distances[order.peekIndex()], estimates.getMinScore());
+            }
             if (score > estimates.getMinScore() && finder.findMatch(vectorIndex) != null) {
                 estimates.offerChunk(
                         score,
@@ -148,8 +165,17 @@ final class ExtentScan {
         }
     }
 
+    /** Returns the exact score of a vector in memory that can reach {@code minScore}, and otherwise the best estimate. */
+    private float estimateScore(VectorSource source, int vectorIndex, int distance, float minScore) {
+        float estimate = source.estimateFromTwoPlanes(estimator, distance, vectorIndex);
+        if (source.hasVectorsInMemory() && !(estimate + ESTIMATE_MARGIN * twoPlaneError < minScore)) {
+            return slice.getCachedVector(source, vectorIndex).computeScore(query);
+        }
+        return Float.isNaN(estimate) ? estimator.estimateFromSigns(distance) : estimate;
+    }
+
     /** Scores the promising vectors that are in memory, and returns the numbers of the other promising ones. */
-    private IntList visitVectors(DistanceOrder order) {
+    private IntList visitVectors(DistanceOrder order, int[] distances) {
         IntList unreadNumbers = new IntArrayList();
         BestScores prediction = offeredScores.createCopy();
         float bound = Float.NEGATIVE_INFINITY;
@@ -170,7 +196,13 @@ final class ExtentScan {
                 continue;
             }
             if (finder.source.hasVectorsInMemory()) {
-                prediction.addScore(scoreCachedVector(finder, vectorIndex));
+                // The second plane rejects most vectors for a fraction of the cache misses of a record.
+                float refinedEstimate = bound == Float.NEGATIVE_INFINITY
+                        ? Float.NaN
+                        : finder.source.estimateFromTwoPlanes(estimator, distances[order.peekIndex()], vectorIndex);
+                if (!(refinedEstimate + CACHED_MARGIN * twoPlaneError < bound)) {
+                    prediction.addScore(scoreCachedVector(finder, vectorIndex, order.peekIndex()));
+                }
             } else if (estimate - SELECTION_BIAS * error <= bound) {
                 unreadNumbers.add(order.peekIndex());
             } else if (finder.findMatch(vectorIndex) != null) {
@@ -182,13 +214,16 @@ final class ExtentScan {
     }
 
     /** Returns the score if the vector was offered, and otherwise negative infinity. */
-    private float scoreCachedVector(MatchFinder finder, int vectorIndex) {
+    private float scoreCachedVector(MatchFinder finder, int vectorIndex, int vectorNumber) {
         // Scoring is cheaper than matching, so it comes first unless most vectors fail to match.
         if (mismatchExcess > 0 && findMatch(finder, vectorIndex) == null) {
             return Float.NEGATIVE_INFINITY;
         }
         VectorBytes vector = slice.getCachedVector(finder.source, vectorIndex);
         float score = vector.computeScore(query);
+        if (target.getEstimates() != null) {
+            scoreBitsByNumber.put(vectorNumber, Float.floatToRawIntBits(score));
+        }
         Slice.Location location = score < target.getMinScore() ? null : findMatch(finder, vectorIndex);
         return location != null && offerVector(location, vector, score) ? score : Float.NEGATIVE_INFINITY;
     }
@@ -222,7 +257,7 @@ final class ExtentScan {
             float margin = secondPlane == null
                     ? SIGN_MARGIN * estimator.getStandardError(1, estimate)
                     : TWO_PLANE_MARGIN * estimator.getStandardError(2, estimate);
-            contenders.add(new Contender(finders.get(sourceIndex), vectorIndex, estimate, estimate + margin));
+            contenders.add(new Contender(finders.get(sourceIndex), vectorIndex, number, estimate, estimate + margin));
         });
         contenders.sort((left, right) -> Float.compare(right.upperBound, left.upperBound));
         return contenders;
@@ -239,7 +274,7 @@ final class ExtentScan {
             }
             count++;
             if (contender.finder.source.hasVectorsInMemory()) {
-                scoreCachedVector(contender.finder, contender.vectorIndex);
+                scoreCachedVector(contender.finder, contender.vectorIndex, contender.vectorNumber);
                 continue;
             }
             Slice.Location location = contender.finder.findMatch(contender.vectorIndex);

@@ -38,6 +38,17 @@ final class VectorSource extends DocumentSource {
         return extent == null || records != null;
     }
 
+    /** Returns the estimate from two planes, or NaN if the second is not in memory or a full code is as cheap. */
+    float estimateFromTwoPlanes(PlaneEstimator estimator, int signDistance, int vectorIndex) {
+        if (secondPlane != null) {
+            return estimator.estimateFromTwoPlanes(signDistance, secondPlane, vectorIndex);
+        }
+        return records == null || getExtent().layout() != Extent.Layout.PACKED
+                ? Float.NaN
+                : estimator.estimateFromPackedCode(
+                        signDistance, records, (long) vectorIndex * getExtent().recordBytes() + VectorRows.CODE_OFFSET);
+    }
+
     /** Writes the distance of each vector to {@code distances}, from {@code startIndex} on. */
     void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
         if (signPlane != null) {
