@@ -125,6 +125,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The least that an edit and a search can cost](roofline.md)
 - [The cost of an edit against release 0.1.0](edit-cost.md)
 - [The cost and the latency of a search](search-path.md)
+- [Batching by load, and what is left in a search](load-pacing.md)
 - [Where a search waits, and what its threads cost](search-threads.md)
 - [Where the gateway's CPU goes](gateway-cpu.md)
 - [Waking a thread costs more than its work](threads-and-wake-ups.md)

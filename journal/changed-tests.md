@@ -286,3 +286,7 @@ Its budget must hold one of two indexes. At 6 MiB it was below the second one's 
 
 The first follows the change from lists of clauses to a `TermQuery`, and its random filters gained groups, prefixes and existence. The second expected only "Embedder failing" in
 the header, which now names the lag too.
+
+## `ThreadLoadTest`, `WorkerPoolTest`, `WorkerContinuationsTest`
+
+The first asks `ThreadLoad` for its probe interval, which is no longer a constant. The others gained a case each: a load delay, and a timeout beyond the first periodic check.
