@@ -111,6 +111,12 @@ def test_administration():
         assert operation["result"]["checked_document_count"] > 0
         assert {shard["store"] for shard in client.admin.get_cluster_status(workspace_id)["shards"]} > {"log", "text"}
 
+        operation = client.admin.wait_for_operation(client.admin.start_reembedding("default", 100), 120)
+        assert operation["detail"].startswith("every partition has embedder default")
+        with pytest.raises(WorthwiseError, match="no reembedding is running"):
+            client.admin.cancel_reembedding()
+        assert client.search_workspace(workspace_id, query="text", embedder="default")["embedder"] == "default"
+
         key = client.admin.create_key(name="reader", scopes=["read"], workspace_ids=[workspace_id])
         with connect_client(WorthwiseClient, key["key"]) as reader:
             assert [entry["workspace_id"] for entry in reader.list_workspaces()] == [workspace_id]

@@ -1,5 +1,9 @@
 package com.worthwise.system.topology;
 
+import com.worthwise.protocol.message.PartitionReplacement;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.client.model.SearchResponse;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -259,7 +263,41 @@ class ReembeddingSimulationTest {
         test.checkPromises();
     }
 
-    private static LoadedCluster createCluster(String topology, Map<String, String> overrides) {
+    @Test
+void continuesAfterForcedRecoveriesAndGivesAReplacementTheNewEmbedder() {
+ SplitCluster split = new SplitCluster(5, SimulatedCluster.createModelSettings(DIMENSIONS));
+ String operationId = split.operator.startOperation("reembeddings", new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", 1)));
+ split.cluster.waitFor(Duration.ofSeconds(4));
+ assertThat(split.operator.waitUntilHealthy().shards()).noneMatch(shard -> EMBEDDER.equals(shard.embedder()));
+
+ split.followerNames.forEach(split.cluster::killNode);
+assertThat(recoverPartition(split).getEmpty()).isFalse();
+split.followerNames.forEach(name -> replaceDisk(split, name));
+ split.waitForSuccess(operationId);
+ split.assertPagesReadable();
+
+ List<ClusterStatus.Replica> members = split.operator.waitForValue("three members", ClusterOperator.RECOVERY_TIMEOUT,
+    () -> Optional.of(split.getPartition("w0").replicas()).filter(replicas -> replicas.size() == 3));
+ split.operator.waitUntilStable();
+ members.forEach(member -> replaceDisk(split, member.node()));
+assertThat(recoverPartition(split).getEmpty()).isTrue();
+ long version = split.writePage("w0");
+ Reply reply = split.operator.sendRequest("POST", "/v1/workspaces/w0/search", new TreeMap<>(Map.of("query", "river", "min_version", version, "timeout_ms", 10_000)));
+ assertThat(reply.parseBody(SearchResponse.class).embedder()).isEqualTo(EMBEDDER);
+ assertThat(reply.parseBody(SearchResponse.class).hits()).isNotEmpty();
+}
+
+private static void replaceDisk(SplitCluster split, String name) {
+split.cluster.killNode(name); split.cluster.emptyDisk(name); split.cluster.startNode(name);
+}
+
+private static PartitionReplacement recoverPartition(SplitCluster split) {
+ split.cluster.waitFor(Duration.ofSeconds(15));
+ long partitionId = Long.parseLong(split.getPartition("w0").shardId());
+return split.cluster.callNode(split.leaderName, LogMethods.FORCE_RECOVERY, ForceRecoveryRequest.newBuilder().setPartitionId(partitionId).build());
+}
+
+private static LoadedCluster createCluster(String topology, Map<String, String> overrides) {
         Map<String, String> settings = SimulatedCluster.createModelSettings(DIMENSIONS);
         settings.putAll(overrides);
         return new LoadedCluster(1, topology, settings);
