@@ -71,10 +71,16 @@ test("writes several batches, lists and verifies them, and reopens the deleted w
     ["succeeded", 0, 0, 0],
   );
 
-  const reembedding = await client.admin.waitForOperation(await client.admin.startReembedding("default", 100), TIMEOUT_MS);
+  const reembedding = await client.admin.waitForOperation(
+    await client.admin.startReembedding("default", 100),
+    TIMEOUT_MS,
+  );
   assert.match(reembedding.detail, /^every partition has embedder default/);
   await assert.rejects(client.admin.cancelReembedding(), /no reembedding is running/);
-  await assert.rejects(client.searchWorkspace(workspaceId, { query: "text", embedder: "other" }), /uses embedder default/);
+  await assert.rejects(
+    client.searchWorkspace(workspaceId, { query: "text", embedder: "other" }),
+    /uses embedder default/,
+  );
   await client.createWorkspace(workspaceId, (await client.deleteWorkspace(workspaceId)).version);
   assert.equal((await client.getWorkspace(workspaceId))?.document_count, 0);
 });

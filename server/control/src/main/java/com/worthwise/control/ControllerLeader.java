@@ -135,7 +135,6 @@ final class ControllerLeader {
                 .putAllSilentNodeEpochs(silentNodeEpochs)
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
-                .setBackfillChunksPerSecond(operations.getBackfillRateLimit())
                 .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
@@ -163,6 +162,7 @@ final class ControllerLeader {
         }
         response.setRestoreRunning(
                 node.getAddress().equals(context.getAddress()) && getRestores().hasRunningRestore());
+        operations.getReembeddings().paceBackfill(heartbeat, response);
         operations.findErasureRequest(heartbeat).ifPresent(response::setErasure);
         return CompletableFuture.completedFuture(response.build());
     }

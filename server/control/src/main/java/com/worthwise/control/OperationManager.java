@@ -161,9 +161,8 @@ final class OperationManager {
         context.metrics.runningOperationCount.set(operations.size());
     }
 
-    /** Returns the chunks that each node may embed in a second for backfills, or 0 for no limit. */
-    double getBackfillRateLimit() {
-        return reembeddings.getNodeRateLimit();
+    Reembeddings getReembeddings() {
+        return reembeddings;
     }
 
     Set<String> listDrainingAddresses() {

@@ -1,8 +1,11 @@
 package com.worthwise.control;
 
 import com.worthwise.control.message.OperationRecord;
+import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Role;
@@ -28,6 +31,8 @@ final class ReembeddingOperation extends Operation {
     /** A rejection can be due to an overloaded embedder, so such chunks get several retries before their partition switches. */
     private static final long REJECTION_TIMEOUT_MILLIS = 120_000;
 
+    private static final long OVERLOAD_YIELD_MILLIS = 5000;
+    private static final long RECOVERY_YIELD_MILLIS = 30_000;
     private static final long RATE_WINDOW_MILLIS = 30_000;
     private static final long MIN_RATE_WINDOW_MILLIS = 2000;
 
@@ -37,6 +42,8 @@ final class ReembeddingOperation extends Operation {
 
     /** The nodes that share the rate limit. Until the first round, every node counts. */
     private int embeddingNodeCount;
+
+    private long yieldUntilMillis;
 
     private record Sample(long millis, long remainingCount) {}
 
@@ -50,9 +57,23 @@ final class ReembeddingOperation extends Operation {
         return record.getReembedding().getRequest();
     }
 
-    /** Returns the chunks that each node may embed in a second, or 0 for no limit. */
-    double getNodeRateLimit() {
-        return (double) getRequest().getMaxChunksPerSecond() / Math.max(1, embeddingNodeCount);
+    /** Tells the sender of {@code heartbeat} its share of the rate limit, and whether to yield. */
+    void paceBackfill(HeartbeatRequest heartbeat, HeartbeatResponse.Builder response) {
+        if (heartbeat.getOverloaded()) {
+            yieldUntilMillis = Math.max(yieldUntilMillis, context.getNowMillis() + OVERLOAD_YIELD_MILLIS);
+        }
+        response.setBackfillChunksPerSecond(
+                        (double) getRequest().getMaxChunksPerSecond() / Math.max(1, embeddingNodeCount))
+                .setBackfillYields(context.getNowMillis() < yieldUntilMillis);
+    }
+
+    /** The other nodes carry the traffic of one that is down. After its return it catches up from them, and compiles its code. */
+    private void yieldToRecoveringNodes() {
+        for (TrackedNode node : cluster.registry().getNodes()) {
+            boolean down = cluster.registry().getHealth(node.descriptor.getAddress()) == Health.DOWN;
+            yieldUntilMillis = Math.max(
+                    yieldUntilMillis, (down ? context.getNowMillis() : node.returnMillis) + RECOVERY_YIELD_MILLIS);
+        }
     }
 
     @Override
@@ -85,6 +106,7 @@ final class ReembeddingOperation extends Operation {
                 .flatMap(backfill -> backfill.listEmbeddingAddresses().stream())
                 .distinct()
                 .count();
+        yieldToRecoveringNodes();
         String problem = checks.findSettingProblem();
         if (problem == null) {
             problem = startBackfills(checks, running, waiting);
@@ -165,6 +187,10 @@ final class ReembeddingOperation extends Operation {
     /** The estimate follows the net progress, so it allows for the edits that arrive meanwhile. */
     private void estimateRemainingTime(long remainingCount) {
         long nowMillis = context.getNowMillis();
+        if (!samples.isEmpty() && remainingCount > samples.getFirst().remainingCount()) {
+            // An import or a crash would otherwise hide the progress for a whole window.
+            samples.clear();
+        }
         samples.addLast(new Sample(nowMillis, remainingCount));
         while (nowMillis - samples.getFirst().millis() > RATE_WINDOW_MILLIS) {
             samples.removeFirst();

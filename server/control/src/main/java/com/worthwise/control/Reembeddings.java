@@ -5,6 +5,8 @@ import com.worthwise.control.message.OperationRecord;
 import com.worthwise.control.message.ReembeddingProgress;
 import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.StartOperationRequest;
@@ -123,9 +125,11 @@ final class Reembeddings {
         }
     }
 
-    double getNodeRateLimit() {
+    void paceBackfill(HeartbeatRequest heartbeat, HeartbeatResponse.Builder response) {
         ReembeddingOperation running = findRunningOperation();
-        return running == null ? 0 : running.getNodeRateLimit();
+        if (running != null) {
+            running.paceBackfill(heartbeat, response);
+        }
     }
 
     private @Nullable ReembeddingOperation findRunningOperation() {

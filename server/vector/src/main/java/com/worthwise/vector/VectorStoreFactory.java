@@ -172,8 +172,16 @@ public final class VectorStoreFactory implements StoreFactory {
             }
 
             @Override
+            public void handleHeartbeatFailure() {
+                signals.recordCongestion();
+            }
+
+            @Override
             public void handleHeartbeatResponse(HeartbeatResponse response) {
                 signals.setRateLimit(response.getBackfillChunksPerSecond());
+                if (response.getBackfillYields()) {
+                    signals.recordCongestion();
+                }
             }
         });
     }

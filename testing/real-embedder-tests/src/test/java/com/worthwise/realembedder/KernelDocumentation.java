@@ -38,7 +38,8 @@ final class KernelDocumentation {
         Map<String, DocumentWrite> documents = new TreeMap<>();
         for (String section : sections) {
             try (Stream<Path> paths = Files.walk(DIRECTORY.resolve(section))) {
-                for (Path file : paths.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
+                for (Path file :
+                        paths.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
                     String text = Files.readString(file);
                     Matcher heading = HEADING.matcher(text);
                     documents.put(

@@ -25,24 +25,30 @@ record ModelCluster(PortRange ports, ModelServer server, TemporaryCluster tempor
     static final Duration TIMEOUT = Duration.ofMinutes(30);
 
     static ModelCluster startCluster(Path directory) throws IOException, OrtException {
+        return startCluster(directory, "embedder.");
+    }
+
+    /** The model gets the settings that start with {@code prefix}. */
+    static ModelCluster startCluster(Path directory, String prefix) throws IOException, OrtException {
         String embedderKey = UUID.randomUUID().toString();
         Path keyFile = Files.writeString(directory.resolve("key"), embedderKey);
         PortRange ports = PortRange.reserveFreeRange();
         ModelServer server = new ModelServer(new MiniLmModel(), embedderKey, ports.getBasePort());
         TemporaryCluster temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
                 .withSettings(Map.of(
-                        "embedder.document_url", server.getUrl(),
-                        "embedder.api_key_file", keyFile.toString(),
-                        "embedder.model", MiniLmModel.NAME,
-                        "embedder.dimensions", Integer.toString(MiniLmModel.DIMENSIONS),
-                        "embedder.max_batch_inputs", Integer.toString(ModelServer.MAX_BATCH_INPUTS))));
+                        prefix + "document_url", server.getUrl(),
+                        prefix + "api_key_file", keyFile.toString(),
+                        prefix + "model", MiniLmModel.NAME,
+                        prefix + "dimensions", Integer.toString(MiniLmModel.DIMENSIONS),
+                        prefix + "max_batch_inputs", Integer.toString(ModelServer.MAX_BATCH_INPUTS))));
         return new ModelCluster(ports, server, temporary, temporary.getCluster().createClient());
     }
 
     /** Returns when every document is searchable. */
     void putDocuments(String workspaceId, Map<String, DocumentWrite> documents) {
         List<WriteOperation> puts = documents.entrySet().stream()
-                .map(entry -> WriteOperation.put(workspaceId, entry.getKey(), entry.getValue().withSourceVersion(1)))
+                .map(entry -> WriteOperation.put(
+                        workspaceId, entry.getKey(), entry.getValue().withSourceVersion(1)))
                 .toList();
         assertThat(client.writeBatch(puts)).allMatch(BatchResult::isAcknowledged);
         assertThat(Polling.waitUntil(TIMEOUT, () -> getLagMillis(workspaceId) == 0))
@@ -56,7 +62,9 @@ record ModelCluster(PortRange ports, ModelServer server, TemporaryCluster tempor
 
     @Override
     public void close() {
-        try (ports; server; temporary) {
+        try (ports;
+                server;
+                temporary) {
             client.close();
         }
     }

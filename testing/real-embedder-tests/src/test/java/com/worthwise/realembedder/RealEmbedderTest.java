@@ -1,32 +1,25 @@
 package com.worthwise.realembedder;
 
-import com.worthwise.testkit.check.Vectors;
-import static com.worthwise.realembedder.ModelCluster.TIMEOUT;
 import static com.worthwise.realembedder.KernelDocumentation.readQuestions;
-import com.worthwise.realembedder.KernelDocumentation.Question;
-import org.junit.jupiter.api.AutoClose;
+import static com.worthwise.realembedder.ModelCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ai.onnxruntime.OrtException;
 import com.worthwise.client.WorthwiseClient;
-import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
-import com.worthwise.client.model.WriteOperation;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
-import com.worthwise.launcher.PortRange;
 import com.worthwise.launcher.TemporaryCluster;
-import com.worthwise.testkit.workload.BruteForceSearch;
+import com.worthwise.realembedder.KernelDocumentation.Question;
+import com.worthwise.testkit.check.Vectors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,12 +29,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +58,6 @@ final class RealEmbedderTest {
     private static final List<String> chunkTexts = new ArrayList<>();
 
     private static final List<String> chunkDocumentIds = new ArrayList<>();
-
 
     @BeforeAll
     static void loadCorpus(@TempDir Path directory) throws IOException, OrtException {
@@ -257,5 +248,4 @@ final class RealEmbedderTest {
         return Stream.concat(readQuestions().stream().map(Question::text), excerpts)
                 .toList();
     }
-
 }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ai.onnxruntime.OrtException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.Json;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
-import com.worthwise.client.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +54,11 @@ final class RelevanceTest {
     void hybridFindsTheEvidenceForScientificClaims() throws IOException {
         Path directory = Path.of(System.getProperty("scifactDirectory"));
         Map<String, DocumentWrite> documents = new TreeMap<>();
-        readJsonLines(directory.resolve("corpus.jsonl")).forEach((id, fields) -> documents.put(
-                id, DocumentWrite.ofText(fields.path("text").asText()).withTitle(fields.path("title").asText())));
+        readJsonLines(directory.resolve("corpus.jsonl"))
+                .forEach((id, fields) -> documents.put(
+                        id,
+                        DocumentWrite.ofText(fields.path("text").asText())
+                                .withTitle(fields.path("title").asText())));
         cluster.putDocuments("scifact", documents);
         Map<String, JsonNode> claims = readJsonLines(directory.resolve("queries.jsonl"));
         Map<String, Query> queries = new TreeMap<>();
@@ -63,10 +66,12 @@ final class RelevanceTest {
                 .skip(1)
                 .map(line -> line.split("\t", 3))
                 .forEach(fields -> queries.computeIfAbsent(
-                                fields[0], id -> new Query(claims.get(id).path("text").asText(), new HashSet<>()))
+                                fields[0],
+                                id -> new Query(claims.get(id).path("text").asText(), new HashSet<>()))
                         .relevantDocumentIds()
                         .add(fields[1]));
-        assertThat(measureModes("scifact", "claims", List.copyOf(queries.values())).get(SearchMode.HYBRID))
+        assertThat(measureModes("scifact", "claims", List.copyOf(queries.values()))
+                        .get(SearchMode.HYBRID))
                 .isGreaterThanOrEqualTo(0.70);
     }
 
@@ -82,9 +87,11 @@ final class RelevanceTest {
                 "names", sampleQueries(documents, DocumentWrite::text, "\\b\\p{Lu}\\p{Ll}+ \\p{Lu}\\p{Ll}+(?= <\\S+@)"),
                 "titles", sampleQueries(documents, DocumentWrite::title, ".+")));
         if (isTest) {
-            queriesByKind.put("questions", KernelDocumentation.readQuestions().stream()
-                    .map(question -> new Query(question.text(), Set.of(question.documentId())))
-                    .toList());
+            queriesByKind.put(
+                    "questions",
+                    KernelDocumentation.readQuestions().stream()
+                            .map(question -> new Query(question.text(), Set.of(question.documentId())))
+                            .toList());
         }
         Map<SearchMode, Double> means = new EnumMap<>(SearchMode.class);
         queriesByKind.forEach((kind, queries) -> measureModes("kernel", kind, queries)
@@ -98,8 +105,10 @@ final class RelevanceTest {
             Map<String, DocumentWrite> documents, Function<DocumentWrite, String> field, String regex) {
         Pattern pattern = Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS);
         Map<String, Query> queriesByText = new TreeMap<>();
-        documents.forEach((documentId, document) -> pattern.matcher(field.apply(document)).results()
-                .forEach(match -> queriesByText.computeIfAbsent(match.group(), text -> new Query(text, new HashSet<>()))
+        documents.forEach((documentId, document) -> pattern.matcher(field.apply(document))
+                .results()
+                .forEach(match -> queriesByText
+                        .computeIfAbsent(match.group(), text -> new Query(text, new HashSet<>()))
                         .relevantDocumentIds()
                         .add(documentId)));
         List<Query> queries = new ArrayList<>(queriesByText.values());
@@ -111,7 +120,12 @@ final class RelevanceTest {
     private static Map<SearchMode, Double> measureModes(String workspaceId, String kind, List<Query> queries) {
         Map<SearchMode, Double> results = new EnumMap<>(SearchMode.class);
         for (SearchMode mode : SearchMode.values()) {
-            results.put(mode, queries.stream().mapToDouble(query -> measureNdcg(workspaceId, query, mode)).average().orElseThrow());
+            results.put(
+                    mode,
+                    queries.stream()
+                            .mapToDouble(query -> measureNdcg(workspaceId, query, mode))
+                            .average()
+                            .orElseThrow());
         }
         System.out.printf("ndcg: workspace=%s kind=%s queries=%d %s%n", workspaceId, kind, queries.size(), results);
         return results;
@@ -119,13 +133,18 @@ final class RelevanceTest {
 
     private static double measureNdcg(String workspaceId, Query query, SearchMode mode) {
         SearchRequest request = SearchRequest.ofQuery(query.text())
-                .withMode(mode).withTopK(TOP_K).withMaxHitsPerDocument(1).withTimeout(Duration.ofMinutes(1));
+                .withMode(mode)
+                .withTopK(TOP_K)
+                .withMaxHitsPerDocument(1)
+                .withTimeout(Duration.ofMinutes(1));
         SearchResponse response = cluster.client().searchWorkspace(workspaceId, request);
         assertThat(response.partial()).isFalse();
-        List<String> documentIds = response.hits().stream().map(SearchResponse.Hit::documentId).toList();
+        List<String> documentIds =
+                response.hits().stream().map(SearchResponse.Hit::documentId).toList();
         assertThat(documentIds).doesNotHaveDuplicates();
         Set<String> relevantIds = query.relevantDocumentIds();
-        return sumDiscounts(IntStream.range(0, documentIds.size()).filter(rank -> relevantIds.contains(documentIds.get(rank))))
+        return sumDiscounts(IntStream.range(0, documentIds.size())
+                        .filter(rank -> relevantIds.contains(documentIds.get(rank))))
                 / sumDiscounts(IntStream.range(0, Math.min(TOP_K, relevantIds.size())));
     }
 

@@ -1,17 +1,17 @@
 package com.worthwise.system.topology;
 
-import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.LogMethods;
-import com.worthwise.client.model.SearchResponse;
-import com.worthwise.protocol.message.ForceRecoveryRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
+import com.worthwise.client.model.SearchResponse;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.embedder.fake.FakeEmbedding;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.settings.Setting;
@@ -180,6 +180,23 @@ class ReembeddingSimulationTest {
     }
 
     @Test
+    void backfillYieldsWhileANodeIsDown() {
+        LoadedCluster test = createCluster(SimulatedCluster.SEPARATE_ROLES, Map.of("repair.delay", "10m"));
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 1500);
+        test.operator.configureEmbedder(Map.of("latency_ms", 1000));
+        test.cluster.waitFor(Duration.ofSeconds(40));
+        test.cluster.killNode("text-1");
+        test.cluster.waitFor(Duration.ofSeconds(5));
+        String operationId = test.operator.startOperation("reembeddings", Map.of("embedder", EMBEDDER));
+        test.cluster.waitFor(Duration.ofSeconds(20));
+
+        // Each of the two vector nodes has one call of 31 chunks in flight.
+        assertThat(countBackfilledChunks(test)).isBetween(200L, 2 * 31 * 20L);
+        test.cluster.startNode("text-1");
+        test.waitForSuccess(operationId);
+    }
+
+    @Test
     void refusesToStartWithoutTheDiskOrTheSettings() {
         LoadedCluster test = createCluster("all=3", SimulatedCluster.createModelSettings(8192));
         test.load.addPages(test.load.getWorkspaces().getFirst(), 600);
@@ -264,40 +281,51 @@ class ReembeddingSimulationTest {
     }
 
     @Test
-void continuesAfterForcedRecoveriesAndGivesAReplacementTheNewEmbedder() {
- SplitCluster split = new SplitCluster(5, SimulatedCluster.createModelSettings(DIMENSIONS));
- String operationId = split.operator.startOperation("reembeddings", new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", 1)));
- split.cluster.waitFor(Duration.ofSeconds(4));
- assertThat(split.operator.waitUntilHealthy().shards()).noneMatch(shard -> EMBEDDER.equals(shard.embedder()));
+    void continuesAfterForcedRecoveriesAndGivesAReplacementTheNewEmbedder() {
+        SplitCluster split = new SplitCluster(5, SimulatedCluster.createModelSettings(DIMENSIONS));
+        String operationId = split.operator.startOperation(
+                "reembeddings", new TreeMap<>(Map.of("embedder", EMBEDDER, "max_chunks_per_second", 1)));
+        split.cluster.waitFor(Duration.ofSeconds(4));
+        assertThat(split.operator.waitUntilHealthy().shards()).noneMatch(shard -> EMBEDDER.equals(shard.embedder()));
 
- split.followerNames.forEach(split.cluster::killNode);
-assertThat(recoverPartition(split).getEmpty()).isFalse();
-split.followerNames.forEach(name -> replaceDisk(split, name));
- split.waitForSuccess(operationId);
- split.assertPagesReadable();
+        split.followerNames.forEach(split.cluster::killNode);
+        assertThat(recoverPartition(split).getEmpty()).isFalse();
+        split.followerNames.forEach(name -> replaceDisk(split, name));
+        split.waitForSuccess(operationId);
+        split.assertPagesReadable();
 
- List<ClusterStatus.Replica> members = split.operator.waitForValue("three members", ClusterOperator.RECOVERY_TIMEOUT,
-    () -> Optional.of(split.getPartition("w0").replicas()).filter(replicas -> replicas.size() == 3));
- split.operator.waitUntilStable();
- members.forEach(member -> replaceDisk(split, member.node()));
-assertThat(recoverPartition(split).getEmpty()).isTrue();
- long version = split.writePage("w0");
- Reply reply = split.operator.sendRequest("POST", "/v1/workspaces/w0/search", new TreeMap<>(Map.of("query", "river", "min_version", version, "timeout_ms", 10_000)));
- assertThat(reply.parseBody(SearchResponse.class).embedder()).isEqualTo(EMBEDDER);
- assertThat(reply.parseBody(SearchResponse.class).hits()).isNotEmpty();
-}
+        List<ClusterStatus.Replica> members = split.operator.waitForValue(
+                "three members",
+                ClusterOperator.RECOVERY_TIMEOUT,
+                () -> Optional.of(split.getPartition("w0").replicas()).filter(replicas -> replicas.size() == 3));
+        split.operator.waitUntilStable();
+        members.forEach(member -> replaceDisk(split, member.node()));
+        assertThat(recoverPartition(split).getEmpty()).isTrue();
+        long version = split.writePage("w0");
+        Reply reply = split.operator.sendRequest(
+                "POST",
+                "/v1/workspaces/w0/search",
+                new TreeMap<>(Map.of("query", "river", "min_version", version, "timeout_ms", 10_000)));
+        assertThat(reply.parseBody(SearchResponse.class).embedder()).isEqualTo(EMBEDDER);
+        assertThat(reply.parseBody(SearchResponse.class).hits()).isNotEmpty();
+    }
 
-private static void replaceDisk(SplitCluster split, String name) {
-split.cluster.killNode(name); split.cluster.emptyDisk(name); split.cluster.startNode(name);
-}
+    private static void replaceDisk(SplitCluster split, String name) {
+        split.cluster.killNode(name);
+        split.cluster.emptyDisk(name);
+        split.cluster.startNode(name);
+    }
 
-private static PartitionReplacement recoverPartition(SplitCluster split) {
- split.cluster.waitFor(Duration.ofSeconds(15));
- long partitionId = Long.parseLong(split.getPartition("w0").shardId());
-return split.cluster.callNode(split.leaderName, LogMethods.FORCE_RECOVERY, ForceRecoveryRequest.newBuilder().setPartitionId(partitionId).build());
-}
+    private static PartitionReplacement recoverPartition(SplitCluster split) {
+        split.cluster.waitFor(Duration.ofSeconds(15));
+        long partitionId = Long.parseLong(split.getPartition("w0").shardId());
+        return split.cluster.callNode(
+                split.leaderName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(partitionId).build());
+    }
 
-private static LoadedCluster createCluster(String topology, Map<String, String> overrides) {
+    private static LoadedCluster createCluster(String topology, Map<String, String> overrides) {
         Map<String, String> settings = SimulatedCluster.createModelSettings(DIMENSIONS);
         settings.putAll(overrides);
         return new LoadedCluster(1, topology, settings);
