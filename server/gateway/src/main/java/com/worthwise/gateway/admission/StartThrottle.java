@@ -1,5 +1,6 @@
 package com.worthwise.gateway.admission;
 
+import com.worthwise.routing.NodeHealth;
 import com.worthwise.routing.CounterHistory;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
@@ -73,7 +74,7 @@ public final class StartThrottle {
                 (completions.getValue() - completions.getEarlierValue(nowMillis)) / RATE_WINDOW_FACTOR);
         boolean saturated = environment.getProcessCpuUtilization() >= SATURATED_UTILIZATION;
         fullCheckCount = saturated && inFlightCount.getAsLong() >= windowCount ? fullCheckCount + 1 : 0;
-        remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT || (saturated && refusedRecently)
+        remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT || (refusedRecently && (saturated || NodeHealth.isCpuSaturated(environment)))
                 ? RELEASE_CHECK_COUNT
                 : Math.max(0, remainingLimitedCheckCount - 1);
         refusedRecently = false;
