@@ -55,6 +55,7 @@ final class AdmissionPool {
     /** Call it before the first request. */
     void setStartThrottle(StartThrottle startThrottle) {
         this.startThrottle = startThrottle;
+        startThrottle.addPool(requests);
     }
 
     /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
@@ -72,9 +73,7 @@ final class AdmissionPool {
 
     /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */
     Permit admitRequest(@Nullable String workspaceId, FairPool.Lease memory) {
-        if (startThrottle != null
-                && workspaceId != null
-                && startThrottle.refusesRequest(() -> isLightWorkspace(workspaceId))) {
+        if (startThrottle != null && workspaceId != null && startThrottle.refusesRequest(workspaceId)) {
             throw new ApiException(ErrorCode.OVERLOADED, "the gateway has just started, and its cores are saturated");
         }
         Permit permit = new Permit(memory);

@@ -73,8 +73,7 @@ final class RouteTable {
         updatePool = new AdmissionPool("update", maxWriteCount, metrics);
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
-        startThrottle =
-                new StartThrottle(context.environment(), () -> putPool.getRequestCount() + readPool.getRequestCount());
+        startThrottle = new StartThrottle(context.environment());
         putPool.setStartThrottle(startThrottle);
         readPool.setStartThrottle(startThrottle);
 

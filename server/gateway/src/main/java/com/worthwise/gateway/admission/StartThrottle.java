@@ -1,12 +1,14 @@
 package com.worthwise.gateway.admission;
 
-import com.worthwise.routing.NodeHealth;
 import com.worthwise.routing.CounterHistory;
+import com.worthwise.routing.NodeHealth;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.memory.FairPool;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the puts and reads in flight at a new process whose cores are saturated. Thread-safe.
@@ -22,6 +24,7 @@ public final class StartThrottle {
     private static final int MIN_WINDOW_COUNT = 48;
     private static final long WINDOW_MILLIS = 500;
     private static final int RATE_WINDOW_FACTOR = 4;
+    private static final int LIGHT_WORKSPACE_DIVISOR = 4;
 
     /** One burst, or a failover, fills the window for fewer checks. */
     private static final int MIN_FULL_CHECK_COUNT = 3;
@@ -29,7 +32,7 @@ public final class StartThrottle {
     private static final int RELEASE_CHECK_COUNT = 8;
 
     private final NodeEnvironment environment;
-    private final LongSupplier inFlightCount;
+    private final List<FairPool> pools = new ArrayList<>();
     private final LongAdder completedCount = new LongAdder();
     private final CounterHistory completions = new CounterHistory(RATE_WINDOW_FACTOR * WINDOW_MILLIS, 0);
     private volatile long maxInFlightCount = Long.MAX_VALUE;
@@ -37,24 +40,33 @@ public final class StartThrottle {
     private int fullCheckCount;
     private int remainingLimitedCheckCount;
 
-    /** {@code inFlightCount} returns the number of admitted puts and reads. */
-    public StartThrottle(NodeEnvironment environment, LongSupplier inFlightCount) {
+    public StartThrottle(NodeEnvironment environment) {
         this.environment = environment;
-        this.inFlightCount = inFlightCount;
     }
 
     public void start() {
         runCheck(environment.getClock().getMonotonicMillis() + START_DURATION.toMillis());
     }
 
-    /** Returns true if a further request must be refused. A light workspace may exceed the window by half. */
-    public boolean refusesRequest(BooleanSupplier isLightWorkspace) {
+    /** Adds a pool whose tenants are workspaces and whose amounts are requests. Call it before {@link #start}. */
+    public void addPool(FairPool requests) {
+        pools.add(requests);
+    }
+
+    /**
+     * Returns true if a further request of {@code workspaceId} must be refused. A light workspace may exceed the window by half, and
+     * the requests of a flood do not count against it.
+     */
+    public boolean refusesRequest(String workspaceId) {
         long limit = maxInFlightCount;
         if (limit == Long.MAX_VALUE) {
             return false;
         }
-        long count = inFlightCount.getAsLong();
-        boolean refused = count >= limit && (count >= limit * 3 / 2 || !isLightWorkspace.getAsBoolean());
+        long count = sumPools(FairPool::getUsedAmount);
+        long heavyCount = sumPools(FairPool::getWeightedMeanAmount);
+        boolean light = LIGHT_WORKSPACE_DIVISOR * Math.max(1, sumPools(pool -> pool.getTenantAmount(workspaceId)))
+                <= heavyCount;
+        boolean refused = light ? count - heavyCount >= limit * 3 / 2 : count >= limit;
         if (refused) {
             refusedRecently = true;
         }
@@ -66,6 +78,10 @@ public final class StartThrottle {
         completedCount.increment();
     }
 
+    private long sumPools(ToLongFunction<FairPool> getAmount) {
+        return pools.stream().mapToLong(getAmount).sum();
+    }
+
     private void runCheck(long endMillis) {
         long nowMillis = environment.getClock().getMonotonicMillis();
         completions.recordValue(completedCount.sum(), nowMillis);
@@ -73,8 +89,9 @@ public final class StartThrottle {
                 MIN_WINDOW_COUNT,
                 (completions.getValue() - completions.getEarlierValue(nowMillis)) / RATE_WINDOW_FACTOR);
         boolean saturated = environment.getProcessCpuUtilization() >= SATURATED_UTILIZATION;
-        fullCheckCount = saturated && inFlightCount.getAsLong() >= windowCount ? fullCheckCount + 1 : 0;
-        remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT || (refusedRecently && (saturated || NodeHealth.isCpuSaturated(environment)))
+        fullCheckCount = saturated && sumPools(FairPool::getUsedAmount) >= windowCount ? fullCheckCount + 1 : 0;
+        remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT
+                        || (refusedRecently && (saturated || NodeHealth.isCpuSaturated(environment)))
                 ? RELEASE_CHECK_COUNT
                 : Math.max(0, remainingLimitedCheckCount - 1);
         refusedRecently = false;

@@ -82,6 +82,16 @@ public final class FairPool {
         return usedAmount;
     }
 
+    /** Returns the mean of the tenants' amounts, weighted by those amounts. It is about that of a tenant which holds most. */
+    public synchronized long getWeightedMeanAmount() {
+        return usedAmount == 0 ? 0 : Math.round(squareSum / (double) usedAmount);
+    }
+
+    public synchronized long getTenantAmount(Object tenant) {
+        Account account = accountsByTenant.get(tenant);
+        return account == null ? 0 : account.amount;
+    }
+
     /** Returns true if most of what is used belongs to tenants that hold several times as much as {@code tenant}. */
     public synchronized boolean isLightTenant(Object tenant) {
         Account account = accountsByTenant.get(tenant);

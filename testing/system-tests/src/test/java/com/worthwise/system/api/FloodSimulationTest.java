@@ -82,6 +82,19 @@ class FloodSimulationTest {
     }
 
     @Test
+    void floodAtANewSaturatedGatewayGetsNoWriteOfAnotherWorkspaceRefused() {
+        api.simulation.setCpuUtilization(1);
+        List<TimedReply> puts = new ArrayList<>();
+        for (int second = 0; second < 8; second++) {
+            recordReply(
+                    api.client.startRequest("PUT", api.workspace.getDocumentPath("page"), "{'text': 'apple'}"), puts);
+            sendTraffic("search", 10 * CAPACITY_PER_SECOND, false, 1);
+        }
+
+        assertThat(puts).hasSize(8).allMatch(reply -> reply.status() == 200);
+    }
+
+    @Test
     void workspaceGetsTheWholeCapacityWhenTheOthersStop() {
         sendTraffic("put", 10 * CAPACITY_PER_SECOND, true, 10);
         sendTraffic("put", CAPACITY_PER_SECOND * 9 / 10, false, 15);
