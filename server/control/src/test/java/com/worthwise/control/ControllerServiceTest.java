@@ -57,6 +57,27 @@ class ControllerServiceTest {
     }
 
     @Test
+    void placesNoPartitionsThatExceedTheMemoryOfANode() {
+        FakeCluster cluster = new FakeCluster(1, SETTINGS.with(ControlSettings.INITIAL_PARTITION_COUNT, "125"));
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((message, deliver) -> deliver.accept(
+                        message.payload() instanceof HeartbeatRequest heartbeat
+                                ? heartbeat.toBuilder().setMaxReplicaCount(357).build()
+                                : message.payload()));
+        IntStream.range(0, 3)
+                .forEach(index -> cluster.startNode(
+                        FakeCluster.getAddress(index),
+                        "node" + index,
+                        List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR)));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getStatus().getShardsList()).isEmpty();
+        assertThat(cluster.getStatus().getOperations(0).getDetail())
+                .contains("has memory for 357", "log.initial_partition_count");
+    }
+
+    @Test
     void plansAPartitionAgainIfAMemberIsLostBeforeItsCreation() {
         FakeCluster cluster = new FakeCluster(1, SETTINGS.with(ControlSettings.EXPECTED_NODE_COUNT, "5"));
         cluster.simulation.getNetwork().setInterceptor((message, deliver) -> {

@@ -201,7 +201,7 @@ public final class ClusterModel {
                         .setOwnerReplicaId(request.getSetOwner().getOwnerReplicaId())
                         .setEpoch(epoch);
             case SPLIT_PARTITION -> splitPartition(partition, next, request.getSplitPartition());
-            case CHANGE_NOT_SET -> throw new AssertionError("request without a change");
+            case SET_BACKFILL, SWITCH_EMBEDDER, CHANGE_NOT_SET -> throw new AssertionError("request without a change");
         }
         partition.descriptor = next.build();
         return partition.descriptor;

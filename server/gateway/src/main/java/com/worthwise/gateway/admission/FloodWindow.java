@@ -119,13 +119,13 @@ final class FloodWindow {
         }
         return contention.counts().stream()
                 .mapToDouble(counts -> {
-                    int delayedCount = flooding ? counts.getSlowCount() : counts.getLateCount();
+                    int delayedCount = counts.getLateCount() + (flooding ? counts.getSlowCount() : 0);
                     if (!flooding && counts.getSlowCount() == 0) {
                         return UNCONTENDED_FACTOR;
                     }
                     double weight = Math.min(MAX_REQUEST_WEIGHT, NOMINAL_REQUEST_COUNT / counts.getRequestCount());
                     return Math.pow(SLOW_FACTOR, weight * delayedCount)
-                            * Math.pow(FAST_FACTOR, weight * (counts.getRequestCount() - delayedCount));
+                            * Math.pow(FAST_FACTOR, weight * Math.max(0, counts.getRequestCount() - delayedCount));
                 })
                 .min()
                 .orElse(1);

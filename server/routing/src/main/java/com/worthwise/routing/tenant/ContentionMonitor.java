@@ -132,13 +132,14 @@ public final class ContentionMonitor {
         return previousCounts.toBuilder();
     }
 
-    /** Returns about 1.5 times the p95 of the samples.  */
+    /** Returns about 1.5 times the p95 of the samples. The p95 of a cold node is too high, so it counts as at most 4 medians.  */
     private static long computeSlowSearchNanos(Collection<Sample> samples) {
         long[] durations =
                 samples.stream().mapToLong(Sample::durationNanos).sorted().toArray();
         return durations.length < MIN_SAMPLE_COUNT
                 ? LATE_SEARCH_NANOS
-                : durations[durations.length * 95 / 100] * 3 / 2 + SLOW_MARGIN_NANOS;
+                : Math.min(durations[durations.length * 95 / 100], 4 * durations[durations.length / 2]) * 3 / 2
+                        + SLOW_MARGIN_NANOS;
     }
 
     private static void countRequest(LatencyCounts.Builder counts, boolean slow, boolean late) {
