@@ -59,6 +59,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Overload and memory
 
 - [Three times the capacity](overload.md)
+- [Floods, cold starts and limits](tenants.md)
 - [Admission by backlog](backlog-admission.md)
 - [Pacing imports, and bounding reads of the log](import-pacing.md)
 - [Why deletes and patches of very large rows can get 429](large-row-batches-get-429.md)

@@ -290,3 +290,8 @@ the header, which now names the lag too.
 ## `ThreadLoadTest`, `WorkerPoolTest`, `WorkerContinuationsTest`
 
 The first asks `ThreadLoad` for its probe interval, which is no longer a constant. The others gained a case each: a load delay, and a timeout beyond the first periodic check.
+
+## `MemoryPlanTest.oneRequestCannotTake*`, `SlowTenantSimulationTest.waitingRequestAboveItsShare*`, `AdminApiTest.everyDocumentedEndpoint*`
+
+The first two lost `@ExpectedToFail`. The first now builds its pool with `MemoryPlan.createRequestPool`, as the gateway does, because the bound depends on the heap.
+It also requires that 64 MiB still fit. The third counts three more endpoints.

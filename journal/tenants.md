@@ -1,0 +1,46 @@
+# Floods, cold starts and limits
+
+## A flood of one workspace
+
+**Problem.** Pools counted requests and bytes, so one workspace's costly searches saturated the cores within its share. Small workspaces' search p99 rose to 111 to 752 ms,
+and the flood's refusals took 0.6 to 1.1 s. [The design](../docs/internals/overload.md#floods) has the rules.
+
+| Option | Outcome |
+|---|---|
+| Weighted fair queueing in every queue | Not built. It orders waiting work, but the running work of the flood still shares cores, network threads and the collector with the others |
+| A target for CPU utilization | Not built. It misses disks and stores on other nodes, and fires for other processes on the machine |
+| A window at the gateway, steered by the other workspaces' latency | Chosen. It covers every later stage, and without other workspaces it has no signal, so a lone one gets everything |
+
+The accounting for one search takes 1.7 to 2.2 µs of CPU in a single-threaded loop, with 100 and with 30 million workspace IDs.
+
+What failed on the way:
+
+- **The usual latency was unknown.** A flood right after an import left no samples, so no search counted as slow. A flood now starts at the smallest window, where the samples are true.
+- **A cold node's p95 is too high.** Without the bound of 4 medians, the flood kept its full rate and the others' p99 was 281 ms. With 3 medians and a threshold that could only fall, noise held the flood at its floor, 5 to 7 searches/s of about 30 to 40.
+- **A victim became a suspect.** With 20 searches/s at 400 ms it had 8 in flight too, and then nobody was left to protect. A suspect must cost a quarter of the most costly workspace.
+- **The start throttle counted the flood's waiting requests**, and refused 161 puts of other workspaces.
+
+## Cold starts
+
+**Cause.** On a restarted node with one core, the two compiler threads took 40 to 45% of the process's CPU time for over a minute. The gateway admitted everything meanwhile, because each existing
+limit needs completions that are late for 2 s, and exempts light workspaces. Searches timed out after their work.
+
+New clusters of three nodes with one core each, on a busy machine, at 800 puts/s and 200 searches/s over 2,000 workspaces. One run each:
+
+| Seconds | Without `StartThrottle`: served/s, put p50 in ms, 503/s | With it |
+|---|---|---|
+| 0 to 10 | 284, 4,696, 70 | 110, 2,548, 0 |
+| 10 to 20 | 122, 11,307, 49 | 262, 511, 0 |
+| 20 to 30 | 443, 8,097, 87 | 515, 356, 0 |
+| 30 to 40 | 781, 1,620, 5 | 675, 372, 0 |
+
+The throttle does not shorten the compilation, so 429s still last as long as that. An ahead-of-time cache with profiles was not tried.
+
+## Limits
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A rate for the whole cluster | Every gateway has a copy of the bucket, and reports what it took | The rate divided by the gateways gives a client with one connection a fraction. An owner for each workspace adds a round trip to each request |
+| The chunk quota | The gateway adds it to the put, and the log's leader compares it with the workspace's row | A cached count at the gateway is not exact |
+| The largest workspaces | Candidates that writes keep current after one scan | An index by size would add a row to every write |
+| Usage | Sums for 1,024 workspaces, pruned to the highest of each measure | A count-min sketch has no names |
