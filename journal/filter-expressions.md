@@ -58,4 +58,4 @@ A listing by filter reads 150,000 pages in 0.4 s.
 An expression costs at most 1.7 times a plain condition of the same selectivity. The worst gap was not in the new code: with any filter that passed 5%, a
 keyword search tested every document, because it priced the alternative as a tier of 256 results where it needed 15. It now prices the real count. Scans also decode only
 the attributes that the filter names, and remember the result by their bytes, which alone gave the step from 177 to 93 ms. A filter that passes nothing still
-tests every document in the mode `keyword`, at 0.6 to 1 µs each. Only terms for attributes in the postings would change that.
+tests every document in the mode `keyword`, at 0.6 to 1 µs each. An `$or` of 255 conjunctions with ranges takes 170 ms in the index, and ends as `partial` in the mode `keyword`. Only terms for attributes in the postings would change that.
