@@ -137,10 +137,11 @@ final class OutageRecovery {
     private void recordStatuses(List<StoreReplicaStatus> statuses) {
         checkRunning = false;
         if (phase != Phase.INACTIVE) {
-            long minVersion = Math.max(outageEndVersion, replica.getAppliedVersion() + 1);
+            // A peer without lag can still miss the changes of its current poll.
             boolean peerServes = statuses.stream()
                     .anyMatch(status -> status.getState() == StoreReplicaStatus.State.SERVING
-                            && status.getAppliedVersion() >= minVersion);
+                            && status.getAppliedVersion() > replica.getAppliedVersion()
+                            && (status.getAppliedVersion() >= outageEndVersion || status.getLagMillis() == 0));
             phase = peerServes ? Phase.PEER_SERVES : Phase.NO_PEER_SERVES;
         }
     }
