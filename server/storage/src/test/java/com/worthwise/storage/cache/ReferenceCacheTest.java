@@ -60,6 +60,7 @@ class ReferenceCacheTest {
     void loadDoesNotBringBackARowThatWasDeletedMeanwhile(boolean drained) {
         Database database = openDatabase();
         cursorHook = () -> {
+            cursorHook = () -> {};
             WriteBatch batch = new WriteBatch();
             batch.delete(TABLE, createKey(0));
             database.write(batch);
