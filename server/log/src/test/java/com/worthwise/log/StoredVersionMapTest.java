@@ -20,7 +20,8 @@ final class StoredVersionMapTest {
     void startHasTheCurrentVersionsWithoutAScan() {
         long replacedVersion = putDocument(replica, FIRST_KEY);
         long keptVersion = putDocument(replica, SECOND_KEY);
-        storeVersions(replica);
+        // A new partition never scans, because it has no rows when it first serves.
+        replica.runVersionMapWriteStep();
         long currentVersion = putDocument(replica, FIRST_KEY);
 
         replica.reload();

@@ -24,7 +24,7 @@ public final class VersionMap {
     private VersionSet liveVersions = new VersionSet();
     private long resetCount;
 
-    /** True once the live versions were read from their stored form or from all rows. */
+    /** True once the live versions were read from their stored form or from all rows, or if the replica began empty. */
     private boolean loaded;
 
     /** The size of the deltas since the last pass of the {@link VersionMapWriter} began. It is huge if there is no stored base. */
@@ -66,6 +66,7 @@ public final class VersionMap {
         StoredVersions.Contents stored = StoredVersions.readContents(database, appliedVersion);
         synchronized (this) {
             resetState(appliedVersion);
+            loaded = appliedVersion == 0;
             if (stored != null) {
                 liveVersions = stored.liveVersions();
                 deltaBytes = stored.deltaBytes();
