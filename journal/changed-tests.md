@@ -295,3 +295,8 @@ The first asks `ThreadLoad` for its probe interval, which is no longer a constan
 
 The first two lost `@ExpectedToFail`. The first now builds its pool with `MemoryPlan.createRequestPool`, as the gateway does, because the bound depends on the heap.
 It also requires that 64 MiB still fit. The third counts three more endpoints.
+
+## `ApplyCostTest.workspacesBeyondTheMemoryBudgetAreReadFromTheirRows`, `DatabaseErasureTest`, the log's `TestReplica`
+
+The first counts the workspaces in memory before it checks them, because a check now evicts another. Its bounds are unchanged. The second fills its rows with random bytes, so that no
+compression hides a marker from its search. `dumpRows` omits the table `versions`, which is local to a replica. `PartitionPropertyTest` also stores the version map at random.

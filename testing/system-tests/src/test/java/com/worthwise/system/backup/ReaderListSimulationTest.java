@@ -131,8 +131,9 @@ class ReaderListSimulationTest {
     private static boolean isStored(BackupCluster cluster, int listNumber) {
         return cluster.listAllNodes().stream().anyMatch(name -> {
             SimulatedDisk disk = cluster.cluster.getSimulation().getDisk(SimulatedCluster.getAddress(name));
-            return disk.listPaths().stream().anyMatch(path -> DataDirectorySearch.decodeContent(disk.readPath(path))
-                    .contains(createReaders(listNumber).getLast()));
+            return disk.listPaths().stream()
+                    .anyMatch(path -> DataDirectorySearch.decodeContent(disk.readPath(path))
+                            .contains(createReaders(listNumber).getLast()));
         });
     }
 
