@@ -20,6 +20,12 @@ One more script, about the default delay of erasure, needs `faketime` and was no
 
 `bin/test-mutations` detected all 31 on `f08ded34`. None needed a repair.
 
+## After the redesigns of 0.2.0
+
+On `9a1e1e8d`, `bin/test-mutations` detected all 46 mutations. Of 74 scripts, which now include nine about availability, 70 pass. Three are those above, and fail in the same way.
+The fourth waits for a Lucene segment, which no longer exists, so its setup fails. Again we read only the verdicts.
+The script of a search flood passed although fair shares were not built yet, so on this busy machine it proves nothing.
+
 ## Seeds
 
 `MembershipFaultsSimulationTest` passed seeds 3001 to 4000 on `a61104db`.
