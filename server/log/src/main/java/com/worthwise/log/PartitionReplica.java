@@ -191,6 +191,7 @@ final class PartitionReplica implements StateMachine {
     public Object applyCommand(long index, ByteString bytes) {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes.size();
+        logClock.setLingerFactor(command.getLingerFactor());
         backlogVersion = Math.max(backlogVersion, command.getBacklogVersion());
         Object result = command.hasRestore()
                 ? applyRestoreStep(index, command)

@@ -211,8 +211,17 @@ final class LogServiceTest {
         assertThat(getLogTimeMillis() - batch.getThroughLogTimeMillis()).isBetween(0L, 2000L);
     }
 
-    @Test
-    void logTimeIgnoresWallClockJumpsAcrossAFailover() {
+    /** A busy leader withholds the commit index for longer. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 1})
+    void logTimeIgnoresWallClockJumpsAcrossAFailover(double cpuUtilization) {
+        cluster.simulation.setCpuUtilization(cpuUtilization);
+        // A restarted follower has seen only the delays at this utilization.
+        for (String address : cluster.listFollowers(PARTITION_ID)) {
+            cluster.crashNode(address);
+            cluster.startNode(address);
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
         cluster.simulation.runFor(Duration.ofSeconds(5));
         List<String> followers = cluster.listFollowers(PARTITION_ID);
         long startNanos = cluster.simulation.getNowNanos();

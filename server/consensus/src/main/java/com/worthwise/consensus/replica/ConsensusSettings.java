@@ -15,7 +15,7 @@ public final class ConsensusSettings {
             "raft.follower_linger",
             "25ms",
             "Minimum interval between two messages to a follower, unless a majority needs the second. It delays the"
-                    + " follower's change feed by at most this much. Keep it above twice log.linger.");
+                    + " follower's change feed by at most this much. Keep it above twice log.linger. It grows up to fourfold while the CPU is scarce.");
 
     public static final Setting<Long> MAX_RETAINED_BYTES = Setting.ofSize(
             "raft.max_retained_bytes",

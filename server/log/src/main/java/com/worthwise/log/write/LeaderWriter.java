@@ -1,5 +1,7 @@
 package com.worthwise.log.write;
 
+import com.worthwise.runtime.timing.BatchScale;
+
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -409,6 +411,7 @@ public final class LeaderWriter {
         return command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())
                 .setWallClockOffsetMillis(logClock.getWallClockOffsetMillis())
+                .setLingerFactor(BatchScale.computeFactor(context.cpuUtilization().getAsDouble()))
                 .setNearBacklogBound(admission.isNearBound());
     }
 

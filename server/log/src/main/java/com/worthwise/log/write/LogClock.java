@@ -30,6 +30,7 @@ public final class LogClock {
     private final Duration followerLinger;
     private volatile long offsetMillis;
     private boolean followedInRealTime;
+    private int lingerFactor = 1;
     private long spanOffsetMillis;
     private long lastStepMillis;
     private int stepCount;
@@ -65,10 +66,16 @@ public final class LogClock {
     /** Returns the clock of a child partition, which continues this one. */
     public LogClock createChildClock() {
         LogClock child = new LogClock(clock, followerLinger);
+        child.lingerFactor = lingerFactor;
         child.offsetMillis = offsetMillis;
         child.followedInRealTime = followedInRealTime;
         child.measuredAfterLogTimeMillis = measuredAfterLogTimeMillis;
         return child;
+    }
+
+    /** Takes in the {@code factor} by which the leader of the latest command had lengthened the follower linger. */
+    public void setLingerFactor(int factor) {
+        lingerFactor = Math.max(1, factor);
     }
 
     /** Takes in the position after a command, a state copy or a restart. */
@@ -115,7 +122,7 @@ public final class LogClock {
 
     /** Accounts for the time since {@code position}, the last command of earlier leaders. */
     public void startLeading(PositionRow position) {
-        long newOffsetMillis = offsetMillis + followerLinger.toMillis() + TAKEOVER_MARGIN_MILLIS;
+        long newOffsetMillis = offsetMillis + lingerFactor * followerLinger.toMillis() + TAKEOVER_MARGIN_MILLIS;
         // The difference is made odd, because 0 means that there was no downtime.
         wallClockOffsetMillis = followedInRealTime || position.getWallClockMillis() == 0
                 ? position.getWallClockOffsetMillis()
