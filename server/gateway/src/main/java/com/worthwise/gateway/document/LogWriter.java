@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Routes writes to the queues of their partitions and decides which ones to send again. Thread-safe. */
 public final class LogWriter {
@@ -25,6 +26,10 @@ public final class LogWriter {
     /** Compressing a larger text, if it gives no delta, would delay the other writes of its round by milliseconds. */
     private static final int MAX_EDIT_BYTES = 256 << 10;
 
+    /** An edit keeps its uncompressed text until it is answered, which the admission of its request does not count. */
+    private static final long MAX_RETAINED_EDIT_BYTES = 8 << 20;
+
+    private final AtomicLong retainedEditBytes = new AtomicLong();
     private final NodeContext context;
     private final GatewayMetrics metrics;
     private final UsageRecorder usage;
@@ -56,7 +61,10 @@ public final class LogWriter {
 
     /** Returns true if {@link #writeEdit} costs less than sending the {@code textBytes} of the put {@code operation} whole. */
     boolean encodesEdit(WriteOperation operation, int textBytes) {
-        if (operation.getBulk() || textBytes > MAX_EDIT_BYTES || !flusher.isCpuScarce()) {
+        if (operation.getBulk()
+                || textBytes > MAX_EDIT_BYTES
+                || retainedEditBytes.get() > MAX_RETAINED_EDIT_BYTES
+                || !flusher.isCpuScarce()) {
             return false;
         }
         PartitionRoute route = context.router().findRoute(operation.getKey());
@@ -65,7 +73,11 @@ public final class LogWriter {
 
     /** Like {@link #writeOperation}, for a put whose text an {@link EditEncoder} adds when its round starts. */
     CompletableFuture<Long> writeEdit(EditEncoder.Edit edit) {
-        return startWrite(new PendingWrite(edit, getNowMillis() + timeout.toMillis()));
+        int textBytes = edit.text().length;
+        CompletableFuture<Long> version = startWrite(new PendingWrite(edit, getNowMillis() + timeout.toMillis()));
+        retainedEditBytes.addAndGet(textBytes);
+        version.whenComplete((_, _) -> retainedEditBytes.addAndGet(-textBytes));
+        return version;
     }
 
     private CompletableFuture<Long> startWrite(PendingWrite write) {

@@ -1,7 +1,5 @@
 package com.worthwise.log.write;
 
-import com.worthwise.runtime.timing.BatchScale;
-
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.feed.ChangeTail;
@@ -27,6 +25,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.BatchScale;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -411,7 +410,8 @@ public final class LeaderWriter {
         return command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())
                 .setWallClockOffsetMillis(logClock.getWallClockOffsetMillis())
-                .setLingerFactor(BatchScale.computeFactor(context.cpuUtilization().getAsDouble()))
+                .setLingerFactor(
+                        BatchScale.computeFactor(context.cpuUtilization().getAsDouble()))
                 .setNearBacklogBound(admission.isNearBound());
     }
 
