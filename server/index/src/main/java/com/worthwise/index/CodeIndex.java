@@ -45,6 +45,8 @@ public final class CodeIndex implements AutoCloseable {
 
     private static final int PREFETCHED_DOCUMENT_COUNT = 128;
 
+    private static final int RELOCATED_LISTS_PER_TASK = 64;
+
     private final int probingThreshold;
 
     /** Shared by the files, so that a rebuild reuses the memory that it frees. */
@@ -94,6 +96,19 @@ public final class CodeIndex implements AutoCloseable {
         return sumOverFiles(InvertedFile::estimateHeapBytes)
                 + (long) Long.BYTES * getEntryCount()
                 + (long) DOCUMENT_HEAP_BYTES * entriesByDocumentId.size();
+    }
+
+    /** Returns true if {@link #startCompaction} would free much memory. */
+    public boolean isFragmented() {
+        return allocator.isFragmented();
+    }
+
+    /** Returns tasks that pack the lists densely. Each is a change of the index. They must run in order, and outside a rebuild. */
+    public List<Runnable> startCompaction() {
+        allocator.sealRegions();
+        CodeList[] lists = getFile(generation).sortListsByAddress();
+        return StagedComputation.divideRange(
+                lists.length, RELOCATED_LISTS_PER_TASK, index -> lists[index].relocatePostings());
     }
 
     /** Returns true if many entries are far from every centroid. */

@@ -160,6 +160,13 @@ final class CodeList {
         }
     }
 
+    /** Moves the postings to new memory, with half of the usual free capacity. */
+    void relocatePostings() {
+        if (size > 0) {
+            reallocateMemory((size - tombstoneCount) / (2 * GROWTH_DIVISOR));
+        }
+    }
+
     /** Forms the bands after postings were added in the order of another list. It sorts them only if many are out of order. */
     void restoreBands() {
         int count = Math.min(1, size);

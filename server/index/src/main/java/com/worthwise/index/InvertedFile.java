@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.util.Comparator;
+
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -53,6 +55,12 @@ final class InvertedFile {
 
     CodeList getList(int centroidId, boolean secondary) {
         return lists[2 * centroidId + (secondary ? 1 : 0)];
+    }
+
+    CodeList[] sortListsByAddress() {
+        CodeList[] sorted = lists.clone();
+        Arrays.sort(sorted, Comparator.comparingLong(list -> list.getHeadAddress(0, 0)));
+        return sorted;
     }
 
     QueryDifficulty getDifficulty(Selectivity selectivity) {

@@ -23,6 +23,12 @@ final class ListAllocator {
     /** A smaller index stays with {@code malloc}, where it wastes no part of a region. */
     private static final long DEFAULT_MIN_INDEX_BYTES = 16L * REGION_BYTES;
 
+    /** Growing lists leave about a fourteenth of the regions free, and a rebuild a sixth. */
+    private static final int MAX_FREE_DIVISOR = 12;
+
+    /** Above what the last region of a packed index can leave free. */
+    private static final long MIN_FRAGMENTED_BYTES = 4L * REGION_BYTES;
+
     private final long minIndexBytes;
 
     /** The oldest first. */
@@ -32,7 +38,7 @@ final class ListAllocator {
     private final IntArrayList maxFreeSizes = new IntArrayList();
 
     private final Long2ObjectSortedMap<Region> regionsByAddress = new Long2ObjectAVLTreeMap<>();
-    private long liveBytes;
+    private volatile long liveBytes;
     private volatile long nativeBytes;
 
     ListAllocator() {
@@ -48,6 +54,17 @@ final class ListAllocator {
         return nativeBytes;
     }
 
+    /** Returns true if moving every block to new regions would free much memory. */
+    boolean isFragmented() {
+        return nativeBytes - liveBytes > Math.max(MIN_FRAGMENTED_BYTES, liveBytes / MAX_FREE_DIVISOR);
+    }
+
+    /** Takes no further block from the present regions. The caller then replaces all blocks in the order of their addresses. */
+    synchronized void sealRegions() {
+        regions.forEach(region -> region.sealed = true);
+        Arrays.fill(maxFreeSizes.elements(), 0);
+    }
+
     /** Returns uninitialized memory that has {@code sizeBytes}, a multiple of 64, after its first cache line boundary. */
     synchronized MemorySegment allocateBlock(long sizeBytes) {
         MemorySegment block =
@@ -59,13 +76,13 @@ final class ListAllocator {
             }
             nativeBytes = nativeBytes + block.byteSize();
         }
-        liveBytes += block.byteSize();
+        liveBytes = liveBytes + block.byteSize();
         return block;
     }
 
     /** {@code block} must be a result of {@link #allocateBlock}, or empty. */
     synchronized void freeBlock(MemorySegment block) {
-        liveBytes -= block.byteSize();
+        liveBytes = liveBytes - block.byteSize();
         Long2ObjectSortedMap<Region> lowerRegions = regionsByAddress.headMap(block.address() + 1);
         Region region = lowerRegions.isEmpty() ? null : regionsByAddress.get(lowerRegions.lastLongKey());
         if (region == null || block.address() >= region.address + REGION_BYTES) {
@@ -75,7 +92,7 @@ final class ListAllocator {
         }
         int index = regions.indexOf(region);
         int freeBytes = region.freeExtent((int) (block.address() - region.address), (int) block.byteSize());
-        maxFreeSizes.set(index, Math.max(freeBytes, maxFreeSizes.getInt(index)));
+        maxFreeSizes.set(index, region.sealed ? 0 : Math.max(freeBytes, maxFreeSizes.getInt(index)));
         if (freeBytes == REGION_BYTES) {
             regions.remove(index);
             maxFreeSizes.removeInt(index);
@@ -113,6 +130,7 @@ final class ListAllocator {
         final long address;
         final IntArrayList freeOffsets = IntArrayList.of(0);
         final IntArrayList freeSizes = IntArrayList.of(REGION_BYTES);
+        boolean sealed;
 
         Region(MemorySegment mapping) {
             this.mapping = mapping;

@@ -88,6 +88,24 @@ class CodeIndexTest {
     }
 
     @Test
+    void compactionBetweenChangesKeepsEveryEntry() {
+        index.setResidualPlaneCount(1);
+        addEntries(ENTRY_COUNT, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+
+        for (Runnable task : index.startCompaction()) {
+            List.copyOf(entries.keySet()).subList(0, 1000).forEach(this::removeEntry);
+            addEntries(1000, () -> generator.createTopical(0, 100));
+            task.run();
+        }
+
+        Shortlist all = findCandidates(codec.prepareQuery(generator.createIsotropic()), 2 * ENTRY_COUNT, _ -> true);
+        assertThat(IntStream.of(all.documentIds()).sorted().boxed().toList()).isEqualTo(List.copyOf(entries.keySet()));
+        assertThat(measureRecall(10, () -> generator.createTopical(0, 100), _ -> true))
+                .isGreaterThan(0.95);
+    }
+
+    @Test
     void scanOfDataWithoutClustersIsNotReduced() {
         addEntries(ENTRY_COUNT / 2, generator::createIsotropic);
         finishMaintenance();

@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import java.util.Comparator;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
@@ -39,6 +41,29 @@ class ListAllocatorTest {
         for (int list = 0; list < LIST_COUNT; list++) {
             freeBlock(list, blocks.get(list));
         }
+        assertThat(allocator.getNativeBytes()).isZero();
+    }
+
+    @Test
+    void replacingTheBlocksOfSealedRegionsFreesTheHoles() {
+        for (int list = 0; list < 2 * LIST_COUNT; list++) {
+            blocks.add(allocateBlock(0, random.nextInt(1, 64)));
+        }
+        List<MemorySegment> removed = blocks.stream().filter(_ -> random.nextInt(3) == 0).toList();
+        blocks.removeAll(removed);
+        removed.forEach(block -> freeBlock(0, block));
+        assertThat(allocator.isFragmented()).isTrue();
+        long startBytes = allocator.getNativeBytes();
+
+        allocator.sealRegions();
+        blocks.sort(Comparator.comparingLong(MemorySegment::address));
+        for (int list = 0; list < blocks.size(); list++) {
+            freeBlock(0, blocks.set(list, allocateBlock(0, (int) (blocks.get(list).byteSize() / GROUP_BYTES))));
+            assertThat(allocator.getNativeBytes()).isLessThanOrEqualTo(startBytes + 2L * ListAllocator.REGION_BYTES);
+        }
+
+        assertThat(allocator.isFragmented()).isFalse();
+        blocks.forEach(block -> freeBlock(0, block));
         assertThat(allocator.getNativeBytes()).isZero();
     }
 

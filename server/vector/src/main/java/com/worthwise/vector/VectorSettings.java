@@ -20,7 +20,7 @@ public final class VectorSettings {
             "From its fourth save without a pause, a chunk is embedded once in this time, and after a pause of 0.4 times as long. 0s embeds every save.");
     public static final Setting<Integer> MAX_RESIDENT_CHUNKS = Setting.ofInteger(
             "vector.max_resident_chunks",
-            131_072,
+            524_288,
             16,
             1 << 24,
             "Pending chunks, with their text, that a node keeps in memory. The rest of a backlog stays on disk.");

@@ -24,6 +24,21 @@ class SpilledBacklogTest {
     private final VectorCluster cluster =
             new VectorCluster(1, Settings.DEFAULTS.with(VectorSettings.MAX_RESIDENT_CHUNKS, "1024"));
 
+    /** At 30,000 edits a second, one workspace has this many chunks in flight or held for coalescing. */
+    @Test
+    void busyWorkspaceDoesNotSpillWhileTheReplicaHasMemory() {
+        VectorCluster ample = new VectorCluster(1, Settings.DEFAULTS);
+        ample.assertConverged();
+        ample.embedder.stallCalls();
+        ample.importDocuments("w", 2500, 8);
+        ample.runFor(1000);
+
+        ample.embedder.releaseCalls();
+
+        ample.assertConverged();
+        assertThat(ample.getReplica(1).getMeter("documents.fetched")).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, true"})
     void restartedReplicaServesDuringAStall(long replicaId, boolean peerDown) {

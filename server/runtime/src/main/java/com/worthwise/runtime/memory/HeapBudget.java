@@ -13,7 +13,7 @@ public enum HeapBudget {
     /** Feed batches of store replicas that are behind, from their request until they are applied. */
     STORE_BATCHES(null, 1, 0.03, 192),
     /** A pending chunk takes about 1 KiB with its text. */
-    PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.05, 128),
+    PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.05, 512),
     VECTOR_BUFFERS("vector.write_buffer_size", 1, 0.06, 256),
     /** Also gets what the maximums of the other budgets leave. */
     INDEX_CACHE("vector.index_cache_size", 1, 0.07, Integer.MAX_VALUE),

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /** Reads from the log the text of resident chunks that did not get it from the feed. It runs on the replica's loop. */
 final class TextFetcher {
     private static final int MAX_REQUEST_COUNT = 4;
-    private static final int MAX_DOCUMENT_COUNT = 64;
+    private static final int MAX_DOCUMENT_COUNT = 256;
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);

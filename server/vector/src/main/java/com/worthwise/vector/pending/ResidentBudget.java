@@ -11,7 +11,9 @@ import java.util.function.IntSupplier;
  * that fit into it whole.
  */
 final class ResidentBudget {
-    static final int MAX_WORKSPACE_SHARE = 8192;
+    /** Two seconds of the busiest workspace's chunks. Once it spills, every later chunk needs its text from the log, which is slower. */
+    static final int MAX_WORKSPACE_SHARE = 65_536;
+
     static final int MIN_WORKSPACE_SHARE = 32;
     private static final int MAX_SHORT_DOCUMENT_CHUNK_COUNT = 256;
 

@@ -312,7 +312,11 @@ final class CachedWorkspace {
                     task -> replica.runOnExecutor(context.encodingExecutor(), task),
                     this::handleFailure);
             ResidualPlaneLoader loader =
-                    new ResidualPlaneLoader(context, replica, workspaceKey, created, this::isEssential);
+                    new ResidualPlaneLoader(context, replica, workspaceKey, created, this::isEssential, () -> {
+// A restart would have to fill the plane again.
+checkpointWriter.recordUnsavedEntries(reservedChunkCount);
+scheduleDueWork(created);
+});
             planeLoader = loader;
             index = created;
             loader.prepareLoad(reservedChunkCount);
@@ -385,6 +389,9 @@ final class CachedWorkspace {
         }
         if (persistence.isErased() || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount())) {
             submitBuild(context.rebuildQueue(), builder -> renewCodebook(builder, current));
+        } else if (statistics.fragmented()) {
+            // The holes can take the memory of the first residual plane.
+            submitBuild(context.rebuildQueue(), builder -> builder.runTask(current::compactLists, () -> finishBuild(current)));
         } else {
             CodebookVersion version = persistence.getVersion();
             if (version != null && version.isStorable()) {

@@ -71,6 +71,13 @@ record IndexBuilder(
         });
     }
 
+    void runTask(Runnable task, Runnable onCompletion) {
+        runStep(() -> {
+            task.run();
+            continueOnLoop(onCompletion);
+        });
+    }
+
     /** Runs {@code computation} on the executor. Its result may be null. */
     <T extends @Nullable Object> void computeValue(Supplier<T> computation, Consumer<T> onResult) {
         runStep(() -> {

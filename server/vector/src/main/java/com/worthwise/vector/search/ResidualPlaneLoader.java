@@ -33,6 +33,10 @@ final class ResidualPlaneLoader {
     private final ByteString workspaceKey;
     private final WorkspaceIndex index;
     private final BooleanSupplier isEssential;
+
+    /** Runs on the loop when a pass has filled the first plane. */
+    private final Runnable firstPlaneListener;
+
     private final IndexCache.Reservation firstPlane;
 
     /** One for each plane. */
@@ -54,7 +58,9 @@ final class ResidualPlaneLoader {
             ReplicaHandle replica,
             ByteString workspaceKey,
             WorkspaceIndex index,
-            BooleanSupplier isEssential) {
+            BooleanSupplier isEssential,
+ Runnable firstPlaneListener) {
+        this.firstPlaneListener = firstPlaneListener;
         this.isEssential = isEssential;
         this.context = context;
         this.replica = replica;
@@ -204,8 +210,12 @@ final class ResidualPlaneLoader {
                 if (vectors.size() == VECTORS_PER_STEP) {
                     fillPlanes(pass, vectors.getLast().getKey());
                 } else if (pass == passNumber) {
+                    boolean first = filledPlaneCount == 0;
                     filledPlaneCount = planeCount;
                     context.metrics().residualPlaneLoads.increment();
+                    if (first && !closed) {
+                        firstPlaneListener.run();
+                    }
                 }
             });
         });

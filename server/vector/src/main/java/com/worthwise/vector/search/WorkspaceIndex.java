@@ -1,5 +1,7 @@
 package com.worthwise.vector.search;
 
+import java.util.ArrayList;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
@@ -73,7 +75,7 @@ final class WorkspaceIndex {
     private volatile @Nullable ByteString nextLoadKey;
 
     private volatile Codebook codebook;
-    private volatile Statistics statistics = new Statistics(0, IndexCache.Size.ZERO, false);
+    private volatile Statistics statistics = new Statistics(0, IndexCache.Size.ZERO, false, false);
     private volatile boolean loaded;
 
     /** {@code failureListener} runs on any thread, possibly under the lock. */
@@ -208,6 +210,13 @@ final class WorkspaceIndex {
         if (batch.nextKey == null) {
             runExclusively(documents.codes::finishRebuild);
         }
+    }
+
+    /** Frees the holes between the lists, in short steps. It blocks for seconds, and no rebuild may be running. */
+    void compactLists() {
+        List<Runnable> tasks = new ArrayList<>();
+        runLocked(() -> tasks.addAll(documents.codes.startCompaction()));
+        tasks.forEach(this::runExclusively);
     }
 
     /** It reads {@code planeCount} under the lock, so that concurrent calls leave the newest value. */
@@ -485,10 +494,11 @@ final class WorkspaceIndex {
         statistics = new Statistics(
                 codes.getEntryCount(),
                 new IndexCache.Size(documents.estimateHeapBytes(), documents.getNativeBytes()),
-                codes.hasDrifted());
+                codes.hasDrifted(),
+ codes.isFragmented());
     }
 
-    record Statistics(int entryCount, IndexCache.Size size, boolean drifted) {}
+    record Statistics(int entryCount, IndexCache.Size size, boolean drifted, boolean fragmented) {}
 
     /** The document hash of each entry of {@code shortlist}. The search missed changes of {@code queuedAge}. */
     record Matches(Shortlist shortlist, long[] documentHashes, PendingAge queuedAge) {}
