@@ -1,9 +1,8 @@
 package com.worthwise.index;
 
-import java.util.Comparator;
-
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;

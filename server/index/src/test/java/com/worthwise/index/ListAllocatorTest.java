@@ -1,11 +1,10 @@
 package com.worthwise.index;
 
-import java.util.Comparator;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,8 @@ class ListAllocatorTest {
         for (int list = 0; list < 2 * LIST_COUNT; list++) {
             blocks.add(allocateBlock(0, random.nextInt(1, 64)));
         }
-        List<MemorySegment> removed = blocks.stream().filter(_ -> random.nextInt(3) == 0).toList();
+        List<MemorySegment> removed =
+                blocks.stream().filter(_ -> random.nextInt(3) == 0).toList();
         blocks.removeAll(removed);
         removed.forEach(block -> freeBlock(0, block));
         assertThat(allocator.isFragmented()).isTrue();
@@ -58,7 +58,8 @@ class ListAllocatorTest {
         allocator.sealRegions();
         blocks.sort(Comparator.comparingLong(MemorySegment::address));
         for (int list = 0; list < blocks.size(); list++) {
-            freeBlock(0, blocks.set(list, allocateBlock(0, (int) (blocks.get(list).byteSize() / GROUP_BYTES))));
+            freeBlock(0, blocks.set(list, allocateBlock(0, (int)
+                    (blocks.get(list).byteSize() / GROUP_BYTES))));
             assertThat(allocator.getNativeBytes()).isLessThanOrEqualTo(startBytes + 2L * ListAllocator.REGION_BYTES);
         }
 

@@ -313,10 +313,10 @@ final class CachedWorkspace {
                     this::handleFailure);
             ResidualPlaneLoader loader =
                     new ResidualPlaneLoader(context, replica, workspaceKey, created, this::isEssential, () -> {
-// A restart would have to fill the plane again.
-checkpointWriter.recordUnsavedEntries(reservedChunkCount);
-scheduleDueWork(created);
-});
+                        // A restart would have to fill the plane again.
+                        checkpointWriter.recordUnsavedEntries(reservedChunkCount);
+                        scheduleDueWork(created);
+                    });
             planeLoader = loader;
             index = created;
             loader.prepareLoad(reservedChunkCount);
@@ -391,7 +391,9 @@ scheduleDueWork(created);
             submitBuild(context.rebuildQueue(), builder -> renewCodebook(builder, current));
         } else if (statistics.fragmented()) {
             // The holes can take the memory of the first residual plane.
-            submitBuild(context.rebuildQueue(), builder -> builder.runTask(current::compactLists, () -> finishBuild(current)));
+            submitBuild(
+                    context.rebuildQueue(),
+                    builder -> builder.runTask(current::compactLists, () -> finishBuild(current)));
         } else {
             CodebookVersion version = persistence.getVersion();
             if (version != null && version.isStorable()) {

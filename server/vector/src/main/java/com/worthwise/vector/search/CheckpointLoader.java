@@ -8,9 +8,12 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.vector.rows.ChunkReader;
 import com.worthwise.vector.rows.StoredChunk;
 import com.worthwise.vector.rows.VectorRows;
+import com.worthwise.vector.rows.VectorTables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class CheckpointLoader implements StagedComputation {
-    private static final int CHUNKS_PER_STEP = 1 << 15;
-    private static final int DOCUMENTS_PER_TASK = 512;
+    private static final int FIRST_STEP_CHUNK_COUNT = 1 << 11;
     private static final int ENCODED_COUNT_PER_STAGE = 1 << 14;
     private static final int ENCODED_COUNT_PER_TASK = 256;
 
@@ -68,7 +70,11 @@ final class CheckpointLoader implements StagedComputation {
      * {@code onProgress} runs on the executor.
      */
     void startLoad(Runnable onProgress, Runnable onEnd) {
-        loadDocuments(workspaceKey.toByteArray(), onProgress, onEnd);
+        loadDocuments(
+                List.of(workspaceKey.toByteArray(), VectorTables.getPrefixEnd(workspaceKey)),
+                FIRST_STEP_CHUNK_COUNT,
+                onProgress,
+                onEnd);
     }
 
     /** Returns the reason for which a part could not be read, or null. */
@@ -82,28 +88,57 @@ final class CheckpointLoader implements StagedComputation {
         return planeComplete;
     }
 
-    private void loadDocuments(byte[] startKey, Runnable onProgress, Runnable onEnd) {
+    private record ParsedBatch(DocumentBatch batch, ParsedDocument[] documents) {}
+
+    /** Reads the ranges between {@code bounds} in parallel. One task takes all their snapshots, so those are equal. */
+    private void loadDocuments(List<byte[]> bounds, int maxChunkCount, Runnable onProgress, Runnable onEnd) {
         index.discardUnloadedChanges();
-        builder.readSnapshot(snapshot -> {
-            DocumentBatch batch = new DocumentBatch(snapshot, workspaceKey, startKey, CHUNKS_PER_STEP);
-            ParsedDocument[] documents = new ParsedDocument[batch.rows.size()];
-            List<List<Runnable>> stages = new ArrayList<>(List.of(StagedComputation.divideRange(
-                    documents.length,
-                    DOCUMENTS_PER_TASK,
-                    rowIndex -> documents[rowIndex] = new ParsedDocument(
-                            batch.rows.get(rowIndex).getKey(),
-                            batch.rows.get(rowIndex).getValue()))));
-            builder.runStages(() -> stages.isEmpty() ? List.of() : stages.removeFirst(), () -> {
-                index.expectDocuments(batch, documents);
-                onProgress.run();
-                byte[] nextKey = batch.nextKey;
-                if (nextKey == null) {
-                    builder.runStages(this, () -> finishLoad(onEnd));
-                } else {
-                    builder.continueOnLoop(() -> loadDocuments(nextKey, onProgress, onEnd));
+        ParsedBatch[] batches = new ParsedBatch[bounds.size() - 1];
+        AtomicInteger remainingCount = new AtomicInteger(batches.length);
+        for (int range = 0; range < batches.length; range++) {
+            int rangeIndex = range;
+            builder.readSnapshot(snapshot -> {
+                DocumentBatch batch = new DocumentBatch(
+                        snapshot, workspaceKey, bounds.get(rangeIndex), bounds.get(rangeIndex + 1), maxChunkCount);
+                batches[rangeIndex] = new ParsedBatch(
+                        batch,
+                        batch.rows.stream()
+                                .map(row -> new ParsedDocument(row.getKey(), row.getValue()))
+                                .toArray(ParsedDocument[]::new));
+                if (remainingCount.decrementAndGet() == 0) {
+                    addBatches(bounds, batches, onProgress, onEnd);
                 }
             });
-        });
+        }
+    }
+
+    /** Adds {@code batches} up to the first that has not reached the end of its range, and starts the next step. */
+    private void addBatches(List<byte[]> bounds, ParsedBatch[] batches, Runnable onProgress, Runnable onEnd) {
+        long chunkCount = 0;
+        int batchCount = 0;
+        byte[] nextKey;
+        do {
+            ParsedBatch parsed = batches[batchCount++];
+            index.expectDocuments(parsed.batch, parsed.documents);
+            for (ParsedDocument document : parsed.documents) {
+                chunkCount += Math.max(1, document.entryTags.length);
+            }
+            nextKey = parsed.batch.nextKey;
+        } while (batchCount < batches.length && Arrays.equals(nextKey, bounds.get(batchCount)));
+        // Not between the batches, where it would drop the changes that the later ones lack.
+        index.applyLoadedChanges();
+        onProgress.run();
+        if (nextKey == null) {
+            builder.runStages(this, () -> finishLoad(onEnd));
+            return;
+        }
+        List<Map.Entry<byte[], byte[]>> firstRows = batches[0].batch.rows;
+        List<byte[]> nextBounds = DocumentRanges.listBounds(
+                workspaceKey,
+                firstRows.isEmpty() ? bounds.getFirst() : firstRows.getFirst().getKey(),
+                nextKey,
+                chunkCount);
+        builder.continueOnLoop(() -> loadDocuments(nextBounds, 2 * DocumentRanges.CHUNKS_PER_RANGE, onProgress, onEnd));
     }
 
     private void finishLoad(Runnable onEnd) {

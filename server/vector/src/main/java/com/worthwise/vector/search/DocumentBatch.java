@@ -8,6 +8,7 @@ import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of consecutive documents of one workspace, without their vectors, from one snapshot. */
 final class DocumentBatch {
-    private static final int MAX_DOCUMENT_BYTES = 4 << 20;
+    private static final int MAX_DOCUMENT_BYTES = 1 << 20;
 
     /** Keys and values. */
     final List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
@@ -24,7 +25,7 @@ final class DocumentBatch {
     /** The keys of the provisional vectors of these documents. */
     final List<byte[]> provisionalKeys = new ArrayList<>();
 
-    /** The key of the first document after the batch, or null at the end of the workspace. */
+    /** The key from which the next batch starts, or null at the end of the workspace. */
     final byte @Nullable [] nextKey;
 
     /** Above the keys of all rows of these documents. */
@@ -38,8 +39,14 @@ final class DocumentBatch {
 
     /** Reads documents with about {@code maxChunkCount} chunks from {@code startKey} on. */
     DocumentBatch(DatabaseReader snapshot, ByteString workspaceKey, byte[] startKey, int maxChunkCount) {
+        this(snapshot, workspaceKey, startKey, VectorTables.getPrefixEnd(workspaceKey), maxChunkCount);
+    }
+
+    /** The same for documents below {@code limitKey}, which must not lie between two rows of one document. */
+    DocumentBatch(
+            DatabaseReader snapshot, ByteString workspaceKey, byte[] startKey, byte[] limitKey, int maxChunkCount) {
         byte[] workspaceEndKey = VectorTables.getPrefixEnd(workspaceKey);
-        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.DOCUMENTS, startKey, workspaceEndKey)) {
+        try (DatabaseReader.Cursor cursor = snapshot.openCursor(VectorTables.DOCUMENTS, startKey, limitKey)) {
             boolean hasRow = cursor.advance();
             for (int chunkCount = 0, sizeBytes = 0;
                     hasRow && chunkCount < maxChunkCount && sizeBytes < MAX_DOCUMENT_BYTES;
@@ -49,7 +56,7 @@ final class DocumentBatch {
                 chunkCount += Math.max(1, new DocumentRow(row).getSlotCount());
                 sizeBytes += row.length;
             }
-            nextKey = hasRow ? cursor.getKey() : null;
+            nextKey = hasRow ? cursor.getKey() : Arrays.equals(limitKey, workspaceEndKey) ? null : limitKey;
         }
         endKey = nextKey == null ? workspaceEndKey : nextKey;
         try (DatabaseReader.Cursor pending = snapshot.openCursor(VectorTables.PENDING, startKey, endKey);

@@ -59,7 +59,7 @@ final class ResidualPlaneLoader {
             ByteString workspaceKey,
             WorkspaceIndex index,
             BooleanSupplier isEssential,
- Runnable firstPlaneListener) {
+            Runnable firstPlaneListener) {
         this.firstPlaneListener = firstPlaneListener;
         this.isEssential = isEssential;
         this.context = context;

@@ -1,7 +1,5 @@
 package com.worthwise.vector.search;
 
-import java.util.ArrayList;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.index.CodeIndex;
@@ -17,6 +15,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,6 +150,10 @@ final class WorkspaceIndex {
             }
             finishBatch(batch);
         });
+    }
+
+    /** Call it after {@link #expectDocuments} has had every batch of one snapshot. It drops the changes of later keys. */
+    void applyLoadedChanges() {
         runExclusively(() -> {});
     }
 
@@ -495,7 +498,7 @@ final class WorkspaceIndex {
                 codes.getEntryCount(),
                 new IndexCache.Size(documents.estimateHeapBytes(), documents.getNativeBytes()),
                 codes.hasDrifted(),
- codes.isFragmented());
+                codes.isFragmented());
     }
 
     record Statistics(int entryCount, IndexCache.Size size, boolean drifted, boolean fragmented) {}
