@@ -112,6 +112,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The vector write buffer and its journal](vector-write-buffer.md)
 - [CPU of the vector write path](vector-write-cpu.md)
 - [Reduced scans for hybrid searches, and cheaper filters](reduced-scans.md)
+- [One busy workspace, and a node with 15 million chunks](one-busy-workspace.md)
 - [Serving a large workspace with default settings](large-workspace-serving.md)
 
 ## Keyword and hybrid search
