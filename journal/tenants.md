@@ -18,6 +18,7 @@ What failed on the way:
 - **The usual latency was unknown.** A flood right after an import left no samples, so no search counted as slow. A flood now starts at the smallest window, where the samples are true.
 - **A cold node's p95 is too high.** Without the bound of 4 medians, the flood kept its full rate and the others' p99 was 281 ms. With 3 medians and a threshold that could only fall, noise held the flood at its floor, 5 to 7 searches/s of about 30 to 40.
 - **A victim became a suspect.** With 20 searches/s at 400 ms it had 8 in flight too, and then nobody was left to protect. A suspect must cost a quarter of the most costly workspace.
+- **A busy workspace was throttled on a slow machine.** In `scenario fair-import`, 1,103 requests got 429, against 4 before. Lateness of the others proves no overload, so a flow now also needs a backlog of its own.
 - **The start throttle counted the flood's waiting requests**, and refused 161 puts of other workspaces.
 
 ## Cold starts

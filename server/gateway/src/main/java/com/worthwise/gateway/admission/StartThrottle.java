@@ -89,7 +89,7 @@ public final class StartThrottle {
                 MIN_WINDOW_COUNT,
                 (completions.getValue() - completions.getEarlierValue(nowMillis)) / RATE_WINDOW_FACTOR);
         boolean saturated = environment.getProcessCpuUtilization() >= SATURATED_UTILIZATION;
-        fullCheckCount = saturated && sumPools(FairPool::getUsedAmount) >= windowCount ? fullCheckCount + 1 : 0;
+        fullCheckCount = saturated && sumPools(FairPool::getUsedAmount) >= 2 * windowCount ? fullCheckCount + 1 : 0;
         remainingLimitedCheckCount = fullCheckCount >= MIN_FULL_CHECK_COUNT
                         || (refusedRecently && (saturated || NodeHealth.isCpuSaturated(environment)))
                 ? RELEASE_CHECK_COUNT

@@ -26,15 +26,16 @@ class FloodSimulationTest {
     private static final long FLOOD_WORK_NANOS = 1_000_000_000 / CAPACITY_PER_SECOND;
 
     /** The stage's queue is bounded, as the real ones are. */
-    private static final long MAX_QUEUE_NANOS = 400_000_000;
+    private static final long MAX_QUEUE_NANOS = 1_000_000_000;
 
     private static final String FLOOD = "/v1/workspaces/flood";
     private static final String SEARCH = "{'query': 'apple'}";
 
     private final SimulatedApi api =
-            new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "gateway.hedge_delay", "500ms"));
+            new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "gateway.hedge_delay", "2s"));
     private final ApiClient secondGateway = api.connectToGateway("gateway-2", "api-client:2");
-    private long busyUntilNanos;
+    private long baseDelayNanos;
+private long busyUntilNanos;
     private int requestCount;
 
     private record TimedReply(int status, long elapsedMillis) {}
@@ -61,7 +62,7 @@ class FloodSimulationTest {
                 long nowNanos = api.simulation.getNowNanos();
                 busyUntilNanos = Math.min(Math.max(busyUntilNanos, nowNanos) + workNanos, nowNanos + MAX_QUEUE_NANOS);
                 api.simulation.schedule(
-                        Duration.ofNanos(busyUntilNanos - nowNanos), () -> deliver.accept(message.payload()));
+                        Duration.ofNanos(baseDelayNanos + busyUntilNanos - nowNanos), () -> deliver.accept(message.payload()));
             }
         });
     }
@@ -111,7 +112,15 @@ class FloodSimulationTest {
                 .allMatch(reply -> reply.status() == 200);
     }
 
-    private static long computeWorkNanos(ByteString key) {
+    @Test
+void busyWorkspaceIsNotRefusedWhenEverySearchIsSlowForAnotherReason() {
+sendTraffic("search", 0, true, 6);
+baseDelayNanos = 300_000_000;
+
+assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood()).isNotEmpty().allMatch(reply -> reply.status() == 200);
+}
+
+private static long computeWorkNanos(ByteString key) {
         return Keys.getWorkspaceId(key).equals("flood") ? FLOOD_WORK_NANOS : 1_000_000;
     }
 
