@@ -16,13 +16,13 @@ final class FloodWindow {
     private static final int MIN_LATE_COUNT = 3;
     private static final int IDLE_PERIOD_COUNT = 12;
 
-/** A flow that is not mostly refused is limited only with this many requests running, and this much time of work. */
-private static final int MIN_BACKLOG_COUNT = 64;
+    /** A flow that is not mostly refused is limited only with this many requests running, and this much time of work. */
+    private static final int MIN_BACKLOG_COUNT = 64;
 
-private static final double BACKLOG_NANOS = 750e6;
+    private static final double BACKLOG_NANOS = 750e6;
 
-/** About 16 refusals a second. Fewer are no flood, whatever their share. */
-private static final int MIN_FLOOD_REFUSED_COUNT = 20;
+    /** About 16 refusals a second. Fewer are no flood, whatever their share. */
+    private static final int MIN_FLOOD_REFUSED_COUNT = 20;
 
     private static final double SLOW_FACTOR = 0.75;
     private static final double FAST_FACTOR = 1.01;
@@ -94,15 +94,18 @@ private static final int MIN_FLOOD_REFUSED_COUNT = 20;
                     || contention.counts().isEmpty()) {
                 return;
             }
-            double servedPerNano = recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
-if (flooding) {
+            double servedPerNano =
+                    recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
+            if (flooding) {
                 // The other workspaces' usual latency can be unknown, and shows only at a small window.
                 size = MIN_FLOOD_SIZE;
-            } else if (demand.peakRunningCount() < Math.max(MIN_BACKLOG_COUNT, servedPerNano * BACKLOG_NANOS) || lateCount < MIN_LATE_COUNT || computeFactor(contention, false) >= 1) {
+            } else if (demand.peakRunningCount() < Math.max(MIN_BACKLOG_COUNT, servedPerNano * BACKLOG_NANOS)
+                    || lateCount < MIN_LATE_COUNT
+                    || computeFactor(contention, false) >= 1) {
                 return;
             } else {
                 // By Little's law, this many running requests sustain the served rate without queueing.
-                
+
                 size = Math.max(1, servedPerNano * (double) kind.queueingNanos);
             }
         }

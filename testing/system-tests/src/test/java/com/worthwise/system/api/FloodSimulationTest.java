@@ -35,7 +35,7 @@ class FloodSimulationTest {
             new SimulatedApi(1, Map.of("log.initial_partition_count", "1", "gateway.hedge_delay", "2s"));
     private final ApiClient secondGateway = api.connectToGateway("gateway-2", "api-client:2");
     private long baseDelayNanos;
-private long busyUntilNanos;
+    private long busyUntilNanos;
     private int requestCount;
 
     private record TimedReply(int status, long elapsedMillis) {}
@@ -62,7 +62,8 @@ private long busyUntilNanos;
                 long nowNanos = api.simulation.getNowNanos();
                 busyUntilNanos = Math.min(Math.max(busyUntilNanos, nowNanos) + workNanos, nowNanos + MAX_QUEUE_NANOS);
                 api.simulation.schedule(
-                        Duration.ofNanos(baseDelayNanos + busyUntilNanos - nowNanos), () -> deliver.accept(message.payload()));
+                        Duration.ofNanos(baseDelayNanos + busyUntilNanos - nowNanos),
+                        () -> deliver.accept(message.payload()));
             }
         });
     }
@@ -113,14 +114,16 @@ private long busyUntilNanos;
     }
 
     @Test
-void busyWorkspaceIsNotRefusedWhenEverySearchIsSlowForAnotherReason() {
-sendTraffic("search", 0, true, 6);
-baseDelayNanos = 300_000_000;
+    void busyWorkspaceIsNotRefusedWhenEverySearchIsSlowForAnotherReason() {
+        sendTraffic("search", 0, true, 6);
+        baseDelayNanos = 300_000_000;
 
-assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood()).isNotEmpty().allMatch(reply -> reply.status() == 200);
-}
+        assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood())
+                .isNotEmpty()
+                .allMatch(reply -> reply.status() == 200);
+    }
 
-private static long computeWorkNanos(ByteString key) {
+    private static long computeWorkNanos(ByteString key) {
         return Keys.getWorkspaceId(key).equals("flood") ? FLOOD_WORK_NANOS : 1_000_000;
     }
 
