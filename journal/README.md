@@ -122,6 +122,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Term runs, their search, and estimated vector scores](term-runs.md)
 - [Filter expressions, contexts and explanations](filter-expressions.md)
 - [Postings for every workspace](postings-storage.md)
+- [The cost of postings for an edit: analysis, codes and title changes](postings-cost.md)
 - [Fusing vector and keyword rankings](hybrid-fusion.md)
 
 ## CPU and threads

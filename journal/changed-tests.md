@@ -300,3 +300,12 @@ It also requires that 64 MiB still fit. The third counts three more endpoints.
 
 The first counts the workspaces in memory before it checks them, because a check now evicts another. Its bounds are unchanged. The second fills its rows with random bytes, so that no
 compression hides a marker from its search. `dumpRows` omits the table `versions`, which is local to a replica. `PartitionPropertyTest` also stores the version map at random.
+
+## Keyword tests, for the new analysis and title changes
+
+| Test | Change |
+|---|---|
+| `QueryTermsTest.termWithTheSameHashDoesNotMatch`, `KeywordSearchApiTest` | Another pair of colliding words, because short terms have a new hash function |
+| `QueryTermsTest.cacheReturnsTheTermOfEachWord…` | Its words now reach each of the two caches. The previous ones would bypass both |
+| `TermRunTest`, `ExactBm25` | The reference limits a frequency in a text to 223, and leaves the title out of the length |
+| `KeywordIndexSimulationTest.eachReplicaIndexesOnlyTheNewChunksOfAChange`, `PostingsDatabaseTest` | Stricter: the patches change titles too, without analyzing a chunk |
