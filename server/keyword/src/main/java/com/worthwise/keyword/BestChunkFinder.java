@@ -97,7 +97,9 @@ final class BestChunkFinder {
     private boolean restrictIfSelective(double checkCount) {
         // If all terms lead, the chunks are checked in the order of their scores, and only until there are enough.
         int selectedCount = leadingCount == termIndexes.length ? Math.min(count, MIN_TIER_SIZE) : MIN_TIER_SIZE;
-        if (restricted || checkCount < 4 || checkCount * selectedCount * TIER_CHUNK_COST < chunkCount) {
+        // However few chunks the filter passes, only those that match the query are checked.
+        long candidateCount = Math.min(countAllowedChunks(), includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
+        if (restricted || checkCount < 4 || Math.min(candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
             return false;
         }
         restricted = true;

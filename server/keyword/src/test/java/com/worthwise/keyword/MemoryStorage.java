@@ -19,6 +19,7 @@ final class MemoryStorage implements SearchStorage {
     private final List<byte[]> previousPages = new ArrayList<>();
     long readBytes;
     long checkedCount;
+    int fullCheckCount;
 
     record StoredRun(ByteBuffer bytes, TermRun run) {
         static StoredRun writeRun(Function<RunOutput, RunSize> writer) {
@@ -69,6 +70,7 @@ final class MemoryStorage implements SearchStorage {
 
     @Override
     public BitSet selectAllChunks(int sourceIndex) {
+        fullCheckCount++;
         return toBitSet(IntStream.range(0, runs.apply(sourceIndex).run().getChunkCount())
                 .filter(ordinal -> filter.test(sourceIndex, ordinal)));
     }

@@ -154,6 +154,19 @@ class TermRunTest {
     }
 
     @Test
+    void searchWithFewMatchesChecksOnlyThoseEvenIfItsFilterPassesNone() {
+        Layer layer = Layer.writeLayer(createChunks(40_000, 24, 50_000, new SplittableRandom(1)));
+        MemoryStorage storage = new MemoryStorage(_ -> layer.stored, (_, _) -> false);
+        TermSearch search = new TermSearch(
+                createRequest(new int[] {200}).build(), List.of(new ChunkSource.Run(layer.stored.run(), null)), storage);
+        KeywordStatistics statistics = search.computeStatistics();
+
+        assertThat(search.findChunks(statistics, 10)).isEmpty();
+        assertThat(storage.checkedCount).isEqualTo(statistics.getMatchCounts(0)).isGreaterThan(100);
+        assertThat(storage.fullCheckCount).isZero();
+    }
+
+    @Test
     void checksumDetectsEachChangedByteOfAPage() {
         StoredRun stored = Layer.writeLayer(createChunks(5, 10, 100, new SplittableRandom(1))).stored;
         ByteBuffer page = stored.readRange(0, stored.run().getPageBytes(0));
