@@ -98,8 +98,12 @@ final class BestChunkFinder {
         // If all terms lead, the chunks are checked in the order of their scores, and only until there are enough.
         int selectedCount = leadingCount == termIndexes.length ? Math.min(count, MIN_TIER_SIZE) : MIN_TIER_SIZE;
         // However few chunks the filter passes, only those that match the query are checked.
-        long candidateCount = Math.min(countAllowedChunks(), includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
-        if (restricted || checkCount < 4 || Math.min(candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
+        long candidateCount = Math.min(
+                countAllowedChunks(),
+                includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
+        if (restricted
+                || checkCount < 4
+                || Math.min(candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
             return false;
         }
         restricted = true;

@@ -14,7 +14,9 @@ class PostingCodeTest {
     void everySymbolOfEveryContextDecodesAndKeepsItsStoredCode() {
         SplittableRandom random = new SplittableRandom(1);
         long digest = 0;
-        for (int context = 0; context <= PostingCode.getFirstContext(MAX_CHUNK_COUNT, 1) + PostingCode.LATER_CONTEXT; context++) {
+        for (int context = 0;
+                context <= PostingCode.getFirstContext(MAX_CHUNK_COUNT, 1) + PostingCode.LATER_CONTEXT;
+                context++) {
             for (int skipLength = 0; skipLength <= PackedPostings.ORDINAL_BITS; skipLength++) {
                 for (int frequency : new int[] {1, 2, 3, 4, 5, 9, 17, 33, 65, 128, 129, ChunkTerms.MAX_FREQUENCY}) {
                     int skippedCount = random.nextInt(1 << skipLength >>> 1, 1 << skipLength);

@@ -158,7 +158,9 @@ class TermRunTest {
         Layer layer = Layer.writeLayer(createChunks(40_000, 24, 50_000, new SplittableRandom(1)));
         MemoryStorage storage = new MemoryStorage(_ -> layer.stored, (_, _) -> false);
         TermSearch search = new TermSearch(
-                createRequest(new int[] {200}).build(), List.of(new ChunkSource.Run(layer.stored.run(), null)), storage);
+                createRequest(new int[] {200}).build(),
+                List.of(new ChunkSource.Run(layer.stored.run(), null)),
+                storage);
         KeywordStatistics statistics = search.computeStatistics();
 
         assertThat(search.findChunks(statistics, 10)).isEmpty();
