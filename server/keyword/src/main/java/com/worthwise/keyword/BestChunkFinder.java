@@ -103,7 +103,7 @@ final class BestChunkFinder {
                 includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
         if (restricted
                 || checkCount < 4
-                || Math.min(candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
+                || Math.min((double) candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
             return false;
         }
         restricted = true;
