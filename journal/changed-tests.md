@@ -309,3 +309,13 @@ compression hides a marker from its search. `dumpRows` omits the table `versions
 | `QueryTermsTest.cacheReturnsTheTermOfEachWord…` | Its words now reach each of the two caches. The previous ones would bypass both |
 | `TermRunTest`, `ExactBm25` | The reference limits a frequency in a text to 223, and leaves the title out of the length |
 | `KeywordIndexSimulationTest.eachReplicaIndexesOnlyTheNewChunksOfAChange`, `PostingsDatabaseTest` | Stricter: the patches change titles too, without analyzing a chunk |
+
+## `TypingTest`, `EmbedderFaultsTest.refusedChunkDelaysNoEditOfAnotherWorkspace`, `IndexConsistencyTest.rebuildSucceedsAfterAMergeDropsTheEarlierVectorOfAnUndoneEdit`
+
+The first expects 10 embeddings of 30 saves instead of 11, and saves three drafts before the one that is held. The second runs with the default coalescing again, and alternates between two
+pages so that its edits are no typing session. The third empties the cache of recent vectors, so that its undo still needs the embedder.
+
+## `RoundIntervalTest`, `EntryTriggerTest`, and simulations on busy nodes
+
+The first two have the thresholds and delays of `BatchScale`. A third or a quarter of the seeds of `RandomFaultTest`, `RandomFaultsSimulationTest` and `DeltaFaultsSimulationTest` now report a full CPU, with the same
+assertions. `TextDeltaSimulationTest` and `LogServiceTest.logTimeIgnoresWallClockJumpsAcrossAFailover` gained such cases, and the latter first restarts the followers.

@@ -28,7 +28,22 @@ holds the same chunks, and its pulls do not wait for them; a pull for a held chu
 The first version gave the ideal 11 of 30 in its unit test. I blamed paragraphs that span two chunks, but short paragraphs gave 0.505. The cause was the gateway: after a
 search that reports lag, it probes the replicas with a `min_version`, and that released the held chunks. Only a request for candidates does so now.
 
-## Not built: reuse for an undo or a duplicated page
+## Holding only from the fourth save
 
-A cache of recent vectors with 1% of a small heap would cover seconds of a node's peak, and neither an undo to the original text nor the copy of an old page. Those need a lookup by
-chunk hash in the workspace's extents. It must not revive a provisional vector, and costs reads for each new page.
+Under that rule a chunk that was edited twice waited 1.5 s, and the reference workload's ack-to-searchable p99 rose from 0.3 to 1.8 s. Now the first three saves pass, and so does
+any save after a pause of 1.3 s. The interval grew to 3.25 s to pay for them.
+
+| | Before | After |
+|---|---|---|
+| Typing: chunks embedded for an edit | 0.383 | 0.36 |
+| Typing: ack to searchable, p50 and p99 in ms | 1,234, 2,945 | 1,305, 3,684 |
+| Reference workload at 3,000 edits/s on a quiet machine: p99 in ms, of about 110 probes | 1,842 | 1,561 |
+
+These are single runs. **The reference workload's p99 barely improved.** We assume that its hottest small pages get four edits of one chunk without a pause, which no rule
+can tell from typing. The slow probes were not traced.
+
+## Reuse for an undo or a duplicated page
+
+`RecentVectors` caches the codes that a replica embedded last: 32 MiB for a large node, or about 40,000 chunks. That is hours of a quiet cluster, but seconds of a node's peak.
+**An undo to older text and the copy of an older page are still embedded again.** They need a lookup by chunk hash in the workspace's extents, which was not built: it would cost reads for each new page,
+and must not revive a provisional vector.
