@@ -116,7 +116,7 @@ class FloodSimulationTest {
     @Test
     void busyWorkspaceIsNotRefusedWhenEverySearchIsSlowForAnotherReason() {
         sendTraffic("search", 0, true, 6);
-        baseDelayNanos = 300_000_000;
+        baseDelayNanos = 220_000_000;
 
         assertThat(sendTraffic("search", CAPACITY_PER_SECOND * 4 / 5, true, 20).flood())
                 .isNotEmpty()
