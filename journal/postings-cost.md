@@ -82,6 +82,15 @@ A large workspace still analyzes the document again: there, one common word coul
 Decoding a list only when it is needed took the construction of a search from 34% of its CPU to 24%, on a busy machine, in three shards of a million chunks. The rest of that profile is flat, and the scan is a fifth.
 The cost is still linear in the workspace. A filter that passes almost nothing still reads every page, unless the query has few matches.
 
+Spending the spare recall gained nothing clear. These are single runs of `TermRunBenchmark SHORT 15000000 3801088` on a busy machine, with a filter of 70%, and of 10% in parentheses:
+
+| Scanned terms are in at most | First tier | ms | Recall |
+|---|---|---|---|
+| 1/32 of the chunks (**kept**) | 256 | 3.2 (4.3) | 0.994 (0.996) |
+| 1/64 | 256 | 2.5 (5.0) | 0.994 (0.992) |
+| 1/128 | 256 | 4.6 (7.7) | 0.963 (0.978) |
+| 1/32 | 128, and an earlier end | 3.0 (4.1) | 0.982 (0.986) |
+
 ## Not done
 
 | Change | Estimated gain |
