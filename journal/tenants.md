@@ -13,6 +13,21 @@ and the flood's refusals took 0.6 to 1.1 s. [The design](../docs/internals/overl
 
 The accounting for one search takes 1.7 to 2.2 µs of CPU in a single-threaded loop, with 100 and with 30 million workspace IDs.
 
+Three nodes with one core each, on a busy machine. 24 small workspaces send 200 requests/s, and one of 40,000 chunks floods. Each row is 12 s of one run, from 15 s after
+the flood began, and no request of a small workspace failed. The rates are about ten times what these nodes served without the gate, by a rough estimate for the last three.
+
+| Flood, per second | Served per second | Others' search p99 in ms |
+|---|---|---|
+| None, before and after | | 65, 39 |
+| 600 hybrid searches | 13 | 56 |
+| 400 searches with `top_k` 1,000 | 5 | 54 |
+| 1,500 listings of 1,000 records | 25 | 67 |
+| 200 puts of 100 KB | 14 | 69 |
+| 1,500 patches with 1,000 readers | 64 | 56 |
+
+From 8 s after the start, an earlier build gave 365 to 1,062 ms for the puts, with 10 to 26 failed requests, and 257 ms for the patches. The writes of the first second were still running then.
+Deletes reached only 3,000/s, which the nodes served. A throttled search flood got a sixth to a half of its earlier rate, and its patches waited up to 10 s.
+
 What failed on the way:
 
 - **The usual latency was unknown.** A flood right after an import left no samples, so no search counted as slow. A flood now starts at the smallest window, where the samples are true.
@@ -35,7 +50,7 @@ New clusters of three nodes with one core each, on a busy machine, at 800 puts/s
 | 20 to 30 | 443, 8,097, 87 | 515, 356, 0 |
 | 30 to 40 | 781, 1,620, 5 | 675, 372, 0 |
 
-The throttle does not shorten the compilation, so 429s still last as long as that. An ahead-of-time cache with profiles was not tried.
+That build engaged at 500 ms of work in flight, and the present one at 1 s. The throttle does not shorten the compilation, so 429s still last as long as that. An ahead-of-time cache with profiles was not tried.
 
 ## Limits
 
