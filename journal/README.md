@@ -95,6 +95,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Refused inputs and the number of concurrent embedder calls](embedder-refusals.md)
 - [Reversible embedder verdicts](reversible-embedder-verdicts.md)
 - [Checking the embedder's model and input limit](model-check.md)
+- [Changing the model while the cluster serves](model-change.md)
 - [Judging search with a real model](real-embedder.md)
 
 ## Vector search

@@ -319,3 +319,8 @@ pages so that its edits are no typing session. The third empties the cache of re
 
 The first two have the thresholds and delays of `BatchScale`. A third or a quarter of the seeds of `RandomFaultTest`, `RandomFaultsSimulationTest` and `DeltaFaultsSimulationTest` now report a full CPU, with the same
 assertions. `TextDeltaSimulationTest` and `LogServiceTest.logTimeIgnoresWallClockJumpsAcrossAFailover` gained such cases, and the latter first restarts the followers.
+
+## Tests that the change of a model touched
+
+`AdminApiTest` counts one more endpoint. `CheckedClient` scores hits with the model that a response names. `RandomFaultsSimulationTest` and `ReloadTest` share their setup with one new test each.
+`RealReembeddingTest` first used whole pages and required 22 answered questions. It now uses 30 words of each page, for which its expected scores are exact, and requires more answers than the fake embedder gives.

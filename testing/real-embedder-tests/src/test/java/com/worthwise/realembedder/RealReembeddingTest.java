@@ -1,16 +1,11 @@
 package com.worthwise.realembedder;
 
-import com.worthwise.client.model.DocumentWrite;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import ai.onnxruntime.OrtException;
 import com.worthwise.client.AdminClient;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.SearchRequest;
 import com.worthwise.client.model.SearchResponse;
@@ -21,8 +16,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +31,7 @@ final class RealReembeddingTest {
     private static final String WORKSPACE_ID = "kernel";
     private static final String EMBEDDER = "minilm";
     private static final int FAKE_DIMENSIONS = 768;
-private static final int WORD_COUNT = 30;
+    private static final int WORD_COUNT = 30;
 
     @Test
     void everySearchUsesOneModel(@TempDir Path directory) throws IOException, OrtException, InterruptedException {
@@ -69,13 +69,19 @@ private static final int WORD_COUNT = 30;
     }
 
     /** The model truncates at 128 tokens. A longer chunk is embedded in parts, so its score is not that of its whole text. */
-private static Map<String, DocumentWrite> readShortDocuments() throws IOException {
-Map<String, DocumentWrite> documents = new TreeMap<>(KernelDocumentation.readDocuments(KernelDocumentation.TEST_SECTIONS));
-documents.replaceAll((_, document) -> DocumentWrite.ofText(Pattern.compile("\\b\\p{Alpha}\\p{Lower}+\\b").matcher(document.text()).results().map(MatchResult::group).limit(WORD_COUNT).collect(Collectors.joining(" "))));
-return documents;
-}
+    private static Map<String, DocumentWrite> readShortDocuments() throws IOException {
+        Map<String, DocumentWrite> documents =
+                new TreeMap<>(KernelDocumentation.readDocuments(KernelDocumentation.TEST_SECTIONS));
+        documents.replaceAll((_, document) -> DocumentWrite.ofText(Pattern.compile("\\b\\p{Alpha}\\p{Lower}+\\b")
+                .matcher(document.text())
+                .results()
+                .map(MatchResult::group)
+                .limit(WORD_COUNT)
+                .collect(Collectors.joining(" "))));
+        return documents;
+    }
 
-private static long countAnswered(ModelCluster cluster, List<Question> questions) {
+    private static long countAnswered(ModelCluster cluster, List<Question> questions) {
         return questions.stream()
                 .filter(question -> searchCorpus(cluster, question.text()).hits().stream()
                         .anyMatch(hit -> hit.documentId().equals(question.documentId())))
