@@ -50,6 +50,22 @@ search thread's switches from 0.61 to 0.43. A first version that always waited 5
 | The second plane rejects a cached vector before its record is decoded | `TrafficBenchmark DIRECTORY 400000 100 6`, last three rounds: 109, 108, 93 µs before and 102, 102, 88 after. With everything cached 82, 78, 81 and 76, 74, 74. Reads are equal, and recall was 1.000 in both |
 | A hybrid search reuses exact scores as estimates | Not measured. Its estimates had taken 43 of the scan's 184 µs in the production profile |
 
+## On an idle machine
+
+`7e738fcf` with the pinned commands of [the cost of an edit](edit-cost.md#measurements), but 45 s of warm-up and 15 s measured. The runs alternated on the same ageing data.
+"Off" is `network.busy_poll_interval=0ms` with `-XX:-UseTransparentHugePages`, so the two are not measured apart. No run had errors or violations.
+
+| | Off, 5,000 edits/s | Default, 5,000 | Default, 2,500 (one run) |
+|---|---|---|---|
+| µs for an edit | 1,503; 1,593; 1,674 | 1,414; 1,434; **1,808** | 1,633 |
+| Reads | 4.9; 5.6; 5.9 | 5.3; 5.6; 6.1 | 5.9 |
+| KB read | 87; 112; 111 | 105; 109; 110 | 109 |
+| Search p50/p99, ms | 22/54; 23/52; 24/129 | 24/52; 25/53; 30/116 | 17/30 |
+| Ack p50/p99, ms | 36/72; 43/79; 44/105 | 49/85; 53/91; 67/121 | 17/34 |
+
+Two pairs gained 6% and 10%, and the third lost 8%. The cause of that run is not established. The host made its CPUs wait five times as long, but it also ran longer.
+Near capacity the median ack is 10 to 22 ms slower. The best runs are still twice the target of 720 µs, and the reads still rise with age.
+
 ## Not built
 
 | Idea | Reason |
