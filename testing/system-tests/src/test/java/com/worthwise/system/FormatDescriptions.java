@@ -1,5 +1,17 @@
 package com.worthwise.system;
 
+import com.google.protobuf.ProtocolMessageEnum;
+import com.google.protobuf.GeneratedMessage;
+import com.google.protobuf.Parser;
+import com.google.protobuf.Message;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.rpc.Frame;
+import java.util.stream.Stream;
+import com.worthwise.keyword.KeywordDocument;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -88,6 +100,57 @@ final class FormatDescriptions {
         return lines;
     }
 
+    /** Returns a line for each message, enum and remote procedure, and for each encoder whose output nodes must agree on. */
+    static SortedSet<String> describeProtocol() throws ReflectiveOperationException {
+        SortedSet<String> lines = new TreeSet<>();
+        for (JavaClass type : CLASSES) {
+            if (type.isAssignableTo(ProtocolMessageEnum.class) || type.isAssignableTo(GeneratedMessage.class)) {
+                lines.add(describeType(type.reflect().getMethod("getDescriptor").invoke(null)));
+            }
+            for (JavaField field : type.getFields()) {
+                if (field.getRawType().isEquivalentTo(RpcMethod.class) && field.getModifiers().contains(JavaModifier.STATIC)) {
+                    Field constant = field.reflect();
+                    constant.setAccessible(true);
+                    RpcMethod<?, ?> method = (RpcMethod<?, ?>) constant.get(null);
+                    lines.add("rpc " + method.id() + ": request=" + getMessageName(method.requestParser()) + " response=" + getMessageName(method.responseParser()));
+                }
+            }
+        }
+        for (Enum<?>[] values : List.<Enum<?>[]>of(RpcStatus.values(), Frame.Type.values())) {
+            lines.add(formatLine("enum " + values[0].getDeclaringClass().getName(), Stream.of(values).map(value -> value.ordinal() + "=" + value)));
+        }
+        for (String name : List.of("key", "chunks", "terms", "vector")) {
+            lines.add("encoder " + name + ": " + Arrays.hashCode(encodeSample(name)));
+        }
+        return lines;
+    }
+
+    private static String describeType(Object descriptor) {
+        if (descriptor instanceof EnumDescriptor values) {
+            return formatLine("enum " + values.getFullName(), values.getValues().stream().map(value -> value.getNumber() + "=" + value.getName()));
+        }
+        Descriptor message = (Descriptor) descriptor;
+        return formatLine("message " + message.getFullName(), message.getFields().stream().map(field -> field.getNumber() + "="
+                + switch (field.getType()) {
+                    case MESSAGE -> field.getMessageType().getName();
+                    case ENUM -> field.getEnumType().getName();
+                    default -> field.getType().name();
+                }
+                + (field.isRepeated() ? "*" : "")));
+    }
+
+    private static String formatLine(String subject, Stream<String> facts) {
+        return facts.collect(Collectors.joining(" ", subject + ": ", "")).strip();
+    }
+
+    private static String getMessageName(Parser<?> parser) {
+        try {
+            return ((Message) parser.parseFrom(new byte[0])).getDescriptorForType().getName();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("an empty message is invalid", e);
+        }
+    }
+
     private static void describeMessage(String path, Descriptor message, SortedSet<String> lines) {
         SortedSet<String> fields = new TreeSet<>();
         for (FieldDescriptor field : message.getFields()) {
@@ -121,6 +184,10 @@ final class FormatDescriptions {
                 yield Chunker.splitText(text.getBytes(StandardCharsets.UTF_8))
                         .toBytes()
                         .toByteArray();
+            }
+            case "terms" -> {
+                byte[] text = "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語".getBytes(StandardCharsets.UTF_8);
+                yield new KeywordDocument.Chunk(ByteString.EMPTY, KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8)), () -> text).analyzeTerms();
             }
             case "vector" -> {
                 float[] vector = new float[768];
