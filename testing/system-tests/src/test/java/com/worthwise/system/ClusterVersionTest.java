@@ -33,7 +33,8 @@ class ClusterVersionTest {
                         newest, currentFile, DIRECTORY)
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(DIRECTORY.resolve(formatFileName(newest))));
         for (int version = ClusterVersion.SUPPORTED.oldest(); version < newest; version++) {
-            assertThat(findIncompatibleSubjects(Files.readAllLines(DIRECTORY.resolve(formatFileName(version))), current))
+            assertThat(findIncompatibleSubjects(
+                            Files.readAllLines(DIRECTORY.resolve(formatFileName(version))), current))
                     .as("what cluster version %d needs, and this build has changed", version)
                     .isEmpty();
         }

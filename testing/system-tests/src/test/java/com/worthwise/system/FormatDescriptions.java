@@ -1,20 +1,14 @@
 package com.worthwise.system;
 
-import com.google.protobuf.ProtocolMessageEnum;
-import com.google.protobuf.GeneratedMessage;
-import com.google.protobuf.Parser;
-import com.google.protobuf.Message;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.worthwise.runtime.rpc.RpcMethod;
-import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.runtime.rpc.Frame;
-import java.util.stream.Stream;
-import com.worthwise.keyword.KeywordDocument;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.GeneratedMessage;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.protobuf.ProtocolMessageEnum;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaField;
@@ -22,10 +16,14 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.keyword.KeywordDocument;
 import com.worthwise.protocol.Chunker;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.rpc.Frame;
+import com.worthwise.runtime.rpc.RpcMethod;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -35,6 +33,7 @@ import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Describes what this build stores in each format: tables, message fields, and the output of the binary encoders. */
 final class FormatDescriptions {
@@ -108,16 +107,20 @@ final class FormatDescriptions {
                 lines.add(describeType(type.reflect().getMethod("getDescriptor").invoke(null)));
             }
             for (JavaField field : type.getFields()) {
-                if (field.getRawType().isEquivalentTo(RpcMethod.class) && field.getModifiers().contains(JavaModifier.STATIC)) {
+                if (field.getRawType().isEquivalentTo(RpcMethod.class)
+                        && field.getModifiers().contains(JavaModifier.STATIC)) {
                     Field constant = field.reflect();
                     constant.setAccessible(true);
                     RpcMethod<?, ?> method = (RpcMethod<?, ?>) constant.get(null);
-                    lines.add("rpc " + method.id() + ": request=" + getMessageName(method.requestParser()) + " response=" + getMessageName(method.responseParser()));
+                    lines.add("rpc " + method.id() + ": request=" + getMessageName(method.requestParser())
+                            + " response=" + getMessageName(method.responseParser()));
                 }
             }
         }
         for (Enum<?>[] values : List.<Enum<?>[]>of(RpcStatus.values(), Frame.Type.values())) {
-            lines.add(formatLine("enum " + values[0].getDeclaringClass().getName(), Stream.of(values).map(value -> value.ordinal() + "=" + value)));
+            lines.add(formatLine(
+                    "enum " + values[0].getDeclaringClass().getName(),
+                    Stream.of(values).map(value -> value.ordinal() + "=" + value)));
         }
         for (String name : List.of("key", "chunks", "terms", "vector")) {
             lines.add("encoder " + name + ": " + Arrays.hashCode(encodeSample(name)));
@@ -127,16 +130,21 @@ final class FormatDescriptions {
 
     private static String describeType(Object descriptor) {
         if (descriptor instanceof EnumDescriptor values) {
-            return formatLine("enum " + values.getFullName(), values.getValues().stream().map(value -> value.getNumber() + "=" + value.getName()));
+            return formatLine(
+                    "enum " + values.getFullName(),
+                    values.getValues().stream().map(value -> value.getNumber() + "=" + value.getName()));
         }
         Descriptor message = (Descriptor) descriptor;
-        return formatLine("message " + message.getFullName(), message.getFields().stream().map(field -> field.getNumber() + "="
-                + switch (field.getType()) {
-                    case MESSAGE -> field.getMessageType().getName();
-                    case ENUM -> field.getEnumType().getName();
-                    default -> field.getType().name();
-                }
-                + (field.isRepeated() ? "*" : "")));
+        return formatLine(
+                "message " + message.getFullName(),
+                message.getFields().stream()
+                        .map(field -> field.getNumber() + "="
+                                + switch (field.getType()) {
+                                    case MESSAGE -> field.getMessageType().getName();
+                                    case ENUM -> field.getEnumType().getName();
+                                    default -> field.getType().name();
+                                }
+                                + (field.isRepeated() ? "*" : "")));
     }
 
     private static String formatLine(String subject, Stream<String> facts) {
@@ -145,7 +153,9 @@ final class FormatDescriptions {
 
     private static String getMessageName(Parser<?> parser) {
         try {
-            return ((Message) parser.parseFrom(new byte[0])).getDescriptorForType().getName();
+            return ((Message) parser.parseFrom(new byte[0]))
+                    .getDescriptorForType()
+                    .getName();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("an empty message is invalid", e);
         }
@@ -186,8 +196,13 @@ final class FormatDescriptions {
                         .toByteArray();
             }
             case "terms" -> {
-                byte[] text = "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語".getBytes(StandardCharsets.UTF_8);
-                yield new KeywordDocument.Chunk(ByteString.EMPTY, KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8)), () -> text).analyzeTerms();
+                byte[] text = "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語"
+                        .getBytes(StandardCharsets.UTF_8);
+                yield new KeywordDocument.Chunk(
+                                ByteString.EMPTY,
+                                KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8)),
+                                () -> text)
+                        .analyzeTerms();
             }
             case "vector" -> {
                 float[] vector = new float[768];
