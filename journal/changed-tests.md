@@ -324,3 +324,7 @@ assertions. `TextDeltaSimulationTest` and `LogServiceTest.logTimeIgnoresWallCloc
 
 `AdminApiTest` counts one more endpoint. `CheckedClient` scores hits with the model that a response names. `RandomFaultsSimulationTest` and `ReloadTest` share their setup with one new test each.
 `RealReembeddingTest` first used whole pages and required 22 answered questions. It now uses 30 words of each page, for which its expected scores are exact, and requires more answers than the fake embedder gives.
+
+## `SinkTaskTest.refusedPutRestrictsThePage*`
+
+It filled the backlog with copies of one text, which now reuse that text's vector and need no embedder. Each page now has a text of its own. The assertions are unchanged.

@@ -185,7 +185,8 @@ class SinkTaskTest {
             try {
                 assertThatThrownBy(() -> {
                             for (int index = 0; index < 500; index++) {
-                                putRows(replaceField(createRow(1, PUBLIC), "id", "filler " + index));
+                                // A copy of the first text would reuse its vector.
+putRows(replaceField(replaceField(createRow(1, PUBLIC), "id", "filler " + index), "text", "filler " + index));
                             }
                         })
                         .isInstanceOf(RetriableException.class);
