@@ -328,3 +328,8 @@ assertions. `TextDeltaSimulationTest` and `LogServiceTest.logTimeIgnoresWallCloc
 ## `SinkTaskTest.refusedPutRestrictsThePage*`
 
 It filled the backlog with copies of one text, which now reuse that text's vector and need no embedder. Each page now has a text of its own. The assertions are unchanged.
+
+## `WriteSimulationTest.writeBehindAnUnansweredOneWaitsForTheShortestRound`
+
+Its back-to-back writes raised the median response time past 3.3 ms in the tenth iteration, which rightly doubles the round. That was so at `1843d2df` too, where it passed by the round's phase.
+Each iteration now follows a pause. The limit of 7 ms and the ten iterations are unchanged. This change and that of `SinkTaskTest` await a second reader.

@@ -186,7 +186,10 @@ class SinkTaskTest {
                 assertThatThrownBy(() -> {
                             for (int index = 0; index < 500; index++) {
                                 // A copy of the first text would reuse its vector.
-putRows(replaceField(replaceField(createRow(1, PUBLIC), "id", "filler " + index), "text", "filler " + index));
+                                putRows(replaceField(
+                                        replaceField(createRow(1, PUBLIC), "id", "filler " + index),
+                                        "text",
+                                        "filler " + index));
                             }
                         })
                         .isInstanceOf(RetriableException.class);

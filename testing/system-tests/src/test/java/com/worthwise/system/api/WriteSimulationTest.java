@@ -274,6 +274,8 @@ class WriteSimulationTest {
     void writeBehindAnUnansweredOneWaitsForTheShortestRound() {
         workspace.putText("page", "first");
         for (int index = 0; index < 10; index++) {
+            // Without a pause, every response takes a round, and their median lengthens the rounds.
+            api.simulation.runFor(Duration.ofMillis(100 + index));
             double batchCount = api.readCounter("write.batches");
             CompletableFuture<Reply> first = startPut("page", "{'text': 'a'}");
             waitForBatchCount(batchCount + 1);
