@@ -333,3 +333,12 @@ It filled the backlog with copies of one text, which now reuse that text's vecto
 
 Its back-to-back writes raised the median response time past 3.3 ms in the tenth iteration, which rightly doubles the round. That was so at `1843d2df` too, where it passed by the round's phase.
 Each iteration now follows a pause. The limit of 7 ms and the ten iterations are unchanged. This change and that of `SinkTaskTest` await a second reader.
+
+## Two tests that depended on their seeds
+
+Both await a second reader. Their seeds and assertions are unchanged.
+
+| Test | Cause | Change |
+|---|---|---|
+| `UnreachableNodeTest.logReplicasWithoutEntriesAreStalled` | It wrote nothing, so a replica was behind only by chance: at `1843d2df` it failed with 7 of 12 seeds. With longer heartbeats, its node led both idle partitions | The node first loses its leaderships, and every partition is written. A leader under this fault blocks writes, which `leaderWithoutRaftMessages*` now expects to fail |
+| `LogSplitFaultTest.damagedParentIsNotCopied*` | Its random row was a delta of the stored version map, whose damage was never reported. By reading, a split makes the replica delete those. Without a split, a scrub found such damage in 5 s | It chooses among the other rows |

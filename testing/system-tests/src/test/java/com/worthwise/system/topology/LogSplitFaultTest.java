@@ -14,6 +14,8 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -197,7 +199,16 @@ class LogSplitFaultTest {
         cluster.waitFor(Duration.ofSeconds(1));
         SimulatedDisk disk = simulation.getDisk(leaderAddress);
         if (randomRow) {
-            disk.corruptRow("raft/state/1", simulation.getRandom());
+            List<byte[]> values = new ArrayList<>();
+            disk.corruptRows("raft/state/1", (key, value) -> {
+                // The replica deletes the deltas of its stored version map after a split, and their damage with them.
+                if (key.length != 1 + Long.BYTES || key[0] != 2) {
+                    values.add(value);
+                }
+                return false;
+            });
+            byte[] damagedValue = values.get(simulation.getRandom().nextInt(values.size()));
+            disk.corruptRows("raft/state/1", (_, value) -> Arrays.equals(value, damagedValue));
         } else {
             disk.corruptRows(
                     "raft/state/1", (key, _) -> new String(key, StandardCharsets.ISO_8859_1).equals("format_version"));

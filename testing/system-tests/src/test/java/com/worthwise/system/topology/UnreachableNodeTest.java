@@ -1,6 +1,7 @@
 package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.RaftBatch;
@@ -9,10 +10,12 @@ import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own calls succeed, while no call reaches it, as with a certificate that its peers reject. */
 final class UnreachableNodeTest {
@@ -21,13 +24,18 @@ final class UnreachableNodeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void logReplicasWithoutEntriesAreStalled(boolean restartsNode) {
-        dropCallsTo(
-                "log-2",
-                message -> message.payload() instanceof RaftEnvelope || message.payload() instanceof RaftBatch);
+        dropRaftMessagesTo("log-2");
         if (restartsNode) {
             cluster.killNode("log-2");
             cluster.startNode("log-2");
+        } else {
+            // The node loses its leaderships.
+            cluster.pauseNode("log-2");
+            cluster.waitFor(Duration.ofSeconds(5));
+            cluster.resumeNode("log-2");
         }
+        // A replica of an idle partition misses nothing.
+        writeEachPartition();
         cluster.waitFor(Duration.ofSeconds(20));
 
         for (int sampleIndex = 0; sampleIndex < 30; sampleIndex++) {
@@ -43,6 +51,14 @@ final class UnreachableNodeTest {
 
         cluster.getSimulation().getNetwork().removeInterceptor();
         cluster.getOperator().waitUntilHealthy();
+    }
+
+    @Test
+    @ExpectedToFail("a leader that receives everything except Raft's messages keeps its leadership")
+    void leaderWithoutRaftMessagesIsReplaced() {
+        dropRaftMessagesTo(getStatus().shards().getFirst().leader());
+
+        assertThatCode(this::writeEachPartition).doesNotThrowAnyException();
     }
 
     @Test
@@ -79,6 +95,23 @@ final class UnreachableNodeTest {
 
     private ClusterStatus getStatus() {
         return cluster.getOperator().findStatus("").orElseThrow();
+    }
+
+    private void writeEachPartition() {
+        for (String workspaceId : SplitCluster.listWorkspacesInKeyOrder()) {
+            String path = "/v1/workspaces/" + workspaceId + "/documents/page";
+            cluster.getOperator()
+                    .waitForValue(
+                            "a put in " + workspaceId,
+                            SplitCluster.TIMEOUT,
+                            () -> Optional.of(cluster.getOperator().sendRequest("PUT", path, Map.of("text", "text")))
+                                    .filter(reply -> reply.status() == 200));
+        }
+    }
+
+    private void dropRaftMessagesTo(String name) {
+        dropCallsTo(
+                name, message -> message.payload() instanceof RaftEnvelope || message.payload() instanceof RaftBatch);
     }
 
     private void dropCallsTo(String name, Predicate<SimulatedNetwork.Message> filter) {
