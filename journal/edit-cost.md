@@ -124,3 +124,8 @@ None was built. Each estimate is a share of the profile above, and 1, 2 and 5 ov
 
 Together they save at most 250 to 370 µs, which about restores the old cost. The target needs another 550 or more. Searches are the largest remaining part, with 400 µs in the
 stores alone, but even [their roofline](search-path.md#roofline) saves only about 360. So 720 µs with postings is out of reach for local changes.
+
+## After the changes
+
+At `2ff91d90`, three pinned pairs with another seed gave 1,395, 1,388 and 1,441 µs against 1,392, 1,380 and 1,281 ([all figures](../docs/performance.md#three-nodes-under-the-memory-limit)).
+The old build was itself 10% more expensive on that host than above. The gains of [postings](postings-cost.md), [writes](write-cost.md) and [pacing](load-pacing.md) together about restored the old cost, as estimated.
