@@ -1,0 +1,10 @@
+# The scale model on nine machines
+
+## Questions
+
+One machine of 32 cores carries about a fifth of the peak under the memory limit, because three nodes, the generator and the embedder share its cores and its one disk.
+It cannot answer these, which need nine machines of 8 cores with their own disks and network links, and three for the generators:
+
+1. What does an edit cost at 25,000 edits/s with the reference workload, in CPU, reads, writes and bytes between zones?
+2. How many seconds are degraded when a zone is cut off or powered off at 14,000 edits/s?
+3. Does the production profile pass at the peak with one machine down, and if not, at which rate and why? Its bucket needs the disks of a few small machines more.
