@@ -342,3 +342,8 @@ Both await a second reader. Their seeds and assertions are unchanged.
 |---|---|---|
 | `UnreachableNodeTest.logReplicasWithoutEntriesAreStalled` | It wrote nothing, so a replica was behind only by chance: at `1843d2df` it failed with 7 of 12 seeds. With longer heartbeats, its node led both idle partitions | The node first loses its leaderships, and every partition is written. A leader under this fault blocks writes, which `leaderWithoutRaftMessages*` now expects to fail |
 | `LogSplitFaultTest.damagedParentIsNotCopied*` | Its random row was a delta of the stored version map, whose damage was never reported. By reading, a split makes the replica delete those. Without a split, a scrub found such damage in 5 s | It chooses among the other rows |
+
+## `MonitoringTest.manualCoversEveryAlert`
+
+The response to each alert moved from the manual into the rule's `description`, so the test is now `everyAlertDescribesItsResponse`. It still requires a response for every alert.
+`everyNamedMetricAndLabelValueExists` also reads `docs/recovery.md`, to which a metric moved.

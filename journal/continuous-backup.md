@@ -43,3 +43,15 @@ The export is one stream, so the ratio should rise with the cluster's cores, whi
 
 Partitions that share a chain each replicated all of it. The leader now selects its own rows first. That gained nothing measurable (six nodes: 266 s of CPU before and 272 s after, one run each).
 It stays, because the replicated bytes otherwise grow with the ratio of the partition counts.
+
+## Drills
+
+`benchmarks/backup-drill DIRECTORY STEP…` measured these on four cores of a busy AMD EPYC machine, with nodes of 1 GiB, the fake embedder and SeaweedFS 4.18. Nothing above 500,000 chunks has been run.
+
+| Steps | Chunks | Result |
+|---|---|---|
+| `load disaster`: three nodes destroyed under load, after faults and splits; a take-over by four | 300,000 | 57 s, including the 15 s wait for the former cluster. The writes of the last 5 s were lost, `verify` was clean, and 4 chunks were embedded again |
+| `workspace` | 300,000 | 2.3 s for 7 pages, whose later writes then applied again; 7.2 s for 5,565 pages |
+| `cpu` at 500 edits/s, profiled | 300,000 | The backup takes 2.8, 3.7 and 4.1% of the nodes' CPU, without compilation |
+| `restore=3`, `import=3` | 400,000 | A restore takes 42, 43 and 44 s. An export takes 25 s, and its import 76, 79 and 81 s. That is 2.4 times as fast; **the target is 5** |
+| `restore=3` on two cores, `restore=6` on four | 400,000 | 102 s and 69 s |

@@ -13,3 +13,45 @@ with the inverted file. So nearly all of the loss is quantization, not the short
 size; its recall on millions of real vectors has not been measured.
 
 The tokenizer's library queries the cloud metadata address and sends telemetry by default. `MiniLmModel` turns both off before loading it.
+
+## The current run
+
+`RealEmbedderTest` runs the quantized all-MiniLM-L6-v2 (384 dimensions) behind a server that requires a key, with three nodes. The
+text is six sections of the Linux 6.1 documentation: 831 pages, 8.0 MB and 10,146 chunks in one workspace. It takes about three
+minutes on five cores of an x86-64 machine. The model is not part of the program.
+
+```sh
+sudo apt-get install linux-doc-6.1
+bin/test -Preal-embedder -pl testing/real-embedder-tests -am -Dtest=RealEmbedderTest
+cat testing/real-embedder-tests/target/surefire-reports/*-output.txt
+```
+
+**Questions.** The 30 paraphrased questions, each with the page that answers it, are model-labelled.
+
+| Search | Page is in the first 10 hits |
+|---|---|
+| Worthwise with the model | 23 of 30, and first for 11 |
+| Float32 brute force with the model | 23 of 30 |
+| Brute force with the fake embedder | 13 of 30 |
+
+**Recall** against float32 brute force, for those questions and 270 random excerpts of 12 words. Every score was within 0.01 of the
+float32 cosine similarity.
+
+| Tier | Used for | Recall at 10 | Recall at 50 |
+|---|---|---|---|
+| Scan | a workspace that is not cached | 0.992 | 0.992 |
+| Cached codes | a cached workspace of up to 100,000 chunks | 0.992 | 0.991 |
+| Inverted file | a larger one | 0.990 | 0.987 |
+
+All three rows use the same 10,146 chunks, with the settings changed. At this size the inverted file reads 77% of the codes, so
+its row does not predict the recall of a large workspace.
+
+**Disk** after compaction, for a chunk of 786 bytes on average, without the write-ahead log:
+
+| Role | Bytes in one replica | Replicas | Bytes |
+|---|---|---|---|
+| `log` | 355 | 3 | 1,066 |
+| `text` | 346 | 2 | 693 |
+| `metadata` | 29 | 2 | 58 |
+| `vector` | 402 | 2 | 803 |
+| Total | | | 2,620 |

@@ -49,7 +49,16 @@ import picocli.CommandLine.Option;
         description = {
             "Run Worthwise and a peer alternately on the reference workload, each time on a newly loaded cluster.",
             "Exit code: 0 if every run passes, 3 if the only failed rule is a duration below 5 minutes, otherwise 1."
-        })
+        },
+        footer = """
+
+                It needs Linux, micromamba, and about 30 GB in /tmp. It installs the peer from conda-forge and
+                the k-NN plugin from Maven Central into a temporary directory, which it removes. Under root, the
+                peer runs as nobody.
+
+                The default rates suit 32 cores, so lower --rate and --peer-rate on a smaller machine or under
+                taskset. With --memory-limit, PostgreSQL loads without the limit, and then gets a quarter of it
+                as shared_buffers. With --json, the last line has every run and the medians.""")
 public final class CompareCommand implements Callable<Integer> {
     private static final int DIMENSIONS = 768;
     private static final double SEARCHES_PER_EDIT = 6.0 / 25;

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Timeout;
 final class MonitoringTest {
     private static final Path RULES_FILE = Path.of("../../deploy/alerts.yml");
     private static final Path DASHBOARD_FILE = Path.of("../../deploy/grafana-dashboard.json");
-    private static final Path MANUAL_FILE = Path.of("../../docs/operations.md");
+    private static final Path OPERATIONS_PAGE = Path.of("../../docs/operations.md");
+    private static final Path RECOVERY_PAGE = Path.of("../../docs/recovery.md");
     private static final Pattern SELECTOR = Pattern.compile("((?:worthwise|process)_\\w+)(?:\\{([^}]*)})?");
     private static final Pattern LABEL_MATCHER = Pattern.compile("(\\w+)(?:=~?|!=)\"([^\"]*)\"");
 
@@ -50,7 +51,8 @@ final class MonitoringTest {
 
     @Test
     void everyNamedMetricAndLabelValueExists() throws IOException {
-        checkSelectors(Files.readString(RULES_FILE) + Files.readString(MANUAL_FILE), 30);
+        checkSelectors(
+                Files.readString(RULES_FILE) + Files.readString(OPERATIONS_PAGE) + Files.readString(RECOVERY_PAGE), 30);
     }
 
     @Test
@@ -81,14 +83,11 @@ final class MonitoringTest {
     }
 
     @Test
-    void manualCoversEveryAlert() throws IOException {
-        List<String> alertNames = Pattern.compile("alert: (\\w+)")
-                .matcher(Files.readString(RULES_FILE))
-                .results()
-                .map(match -> "| `" + match.group(1) + "` |")
-                .toList();
-        assertThat(alertNames).isNotEmpty();
-        assertThat(Files.readString(MANUAL_FILE)).contains(alertNames);
+    void everyAlertDescribesItsResponse() throws IOException {
+        assertThat(Files.readString(RULES_FILE).split("- alert: ", -1))
+                .filteredOn(rule -> rule.startsWith("Worthwise"))
+                .isNotEmpty()
+                .allSatisfy(rule -> assertThat(rule).containsPattern("description: >-\\s+\\w"));
     }
 
     @Test

@@ -46,7 +46,54 @@ import picocli.CommandLine.Spec;
             "Run the reference workload and check every response.",
             "Without --data-dir or --url, it starts a temporary cluster. Exit code: 0 if every run passes, 3 if the"
                     + " only failed rule is a duration below 5 minutes, otherwise 1."
-        })
+        },
+        footer = """
+
+                The figures of a report:
+                - edits_per_core: acknowledged edits a second for each core that the nodes used, searches
+                  included.
+                - server_cores, server_cores.ROLE: from process_cpu_seconds_total on every node. The embedder
+                  and the generator are reported separately.
+                - disk_bytes_per_chunk: all copies and logs after the run, for each live chunk. On a small
+                  corpus, logs and unflushed memtables distort it.
+                - disk_reads_per_edit, disk_kb_read_per_edit, disk_kb_written_per_edit: what reached the disk,
+                  searches and background work included. Linux counts read requests for a cgroup or a device, so
+                  other programs can add to them.
+                - reads_per_edit.SOURCE.ACTIVITY, and likewise kb_read, kb_written and fsyncs: the storage
+                  engine's own counts, from 0.1 for an edit.
+                - rpc_frames_per_edit, rpc_kb_per_edit, socket_writes_per_edit: messages between nodes. A
+                  request and its response are two frames. /metrics has them by method ID.
+                - kb_between_nodes_per_edit, kb_between_zones_per_edit: from worthwise_rpc_peer_bytes_total, TLS
+                  included.
+                - erasure_kb_per_edit: an estimate, worthwise_erasure_passes_total times the node's data.
+                - resident_bytes_per_chunk: the nodes' resident memory at the end of the run, without the page
+                  cache.
+                - degraded_search_seconds, degraded_write_seconds: the 100 ms windows in which over 1%% of the
+                  scheduled requests failed, were partial, or took over 200 ms (searches) or 1 s (writes).
+                - generator_send_delay: how late the generator sent requests, for lack of CPU or in garbage
+                  collections. With --pre-touch it runs with ZGC and 8 to 16 GiB of heap, so that its own pauses
+                  do not count.
+                - redrawn_edit_percent: edits that drew a page with a write in flight, and drew again.
+                - chunks_per_second, chunks_per_second_per_core: the bulk load through /v1/batch, until it is
+                  searchable.
+
+                The violations:
+                - deleted, stale: a hit from a deleted page, or below a version that was acknowledged or seen
+                  before the search began.
+                - content: the hit's title, or its text at start_byte, does not belong to the page at the hit's
+                  version.
+                - permission: the principals cannot read the page at that version.
+                - duplicate, order: a chunk appears twice, a page has two versions, or scores ascend.
+                - score: a score is over 0.01 from the cosine similarity. One hit of each response is checked.
+                - hit_count: there are over top_k hits, or fewer with no lag reported although a matching chunk
+                  is missing.
+                - freshness: the reported freshness contradicts itself, an acknowledgement, a hit or an exact
+                  search.
+                - version, lost_write: an acknowledged version contradicts an earlier one, a refused write is
+                  visible, or a PATCH finds an acknowledged page absent.
+
+                After a write with an unknown outcome, a page's hits may match any content that could have been
+                written, and recall leaves the page out.""")
 public final class BenchCommand implements ToolCommand {
     /** The fewest processes with which the log, the stores and the gateway fail separately. */
     private static final String FAULT_NODES = "log=3,text+metadata=2,vector=2,gateway=2";

@@ -22,7 +22,24 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code worthwise scenario}. */
-@Command(name = "scenario", description = "Run a failure scenario under checked load. Exits with 1 on any violation.")
+@Command(
+        name = "scenario",
+        description = "Run a failure scenario under checked load. Exits with 1 on any violation.",
+        footer = """
+
+                The size at --scale 1, and the default scale:
+                - delete-during-backlog: 5 million chunks and 30 minutes; 0.04
+                - pause-and-replay: a pause of 40 s; 1
+                - random-faults: 25,000 writes/s; 0.02
+                - hot-split: 60 million chunks, at 2,000 writes/s; 0.01
+                - large-search: 60 million chunks, at 2,000 edits/s and 480 searches/s; 0.01
+                - fair-import: 1 million chunks; 0.2
+                - reembed: 2 million chunks; 0.05
+                - resize: 300,000 pages and 25,000 writes/s; 0.02. Bytes must balance only from scale 0.5.
+                - many-workspaces: 30 million workspaces; 0.01
+
+                With --data-dir there are no network faults or clock jumps, and with --url no faults of
+                processes either. The object of --json has operation_count and violation_count.""")
 public final class ScenarioCommand implements ToolCommand {
     private static final Map<String, Scenario> SCENARIOS = new TreeMap<>(Map.of(
             "delete-during-backlog",

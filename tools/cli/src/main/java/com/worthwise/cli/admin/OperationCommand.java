@@ -169,7 +169,16 @@ public abstract class OperationCommand extends ClientCommand {
         }
     }
 
-    @Command(name = "reembed", description = "Change the embedding model while the cluster serves.")
+    @Command(name = "reembed", description = "Change the embedding model while the cluster serves.", footer = """
+
+                    docs/embedders.md has the steps.
+                    - Keep --max-chunks-per-second above the rate of edited chunks, which count too until their
+                      partition has switched.
+                    - A node holds both indexes of a large workspace until its switch. That workspace's searches are
+                      slower if the node's memory fits only one.
+                    - A partition with rejected chunks retries them for 2 minutes, and then switches.
+                    - The metrics of the new model have a pool such as NAME/documents.
+                    - Older restore points keep the old vectors until they expire.""")
     public static final class Reembed extends OperationCommand {
         @Option(
                 names = "--embedder",

@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "restore",
-        description = "Fill a new cluster, or one workspace, from a backup.",
-        footer = "Run the same command again to continue a restore that has failed.")
+@Command(name = "restore", description = "Fill a new cluster, or one workspace, from a backup.", footer = """
+
+                Run the same command again to continue a restore that has failed.
+                - A restore point without writes is refused. So is --take-over without --at by a drill cluster
+                  that lacks later writes.
+                - A restore does not keep its restore point from expiring.
+                - If the newest manifest is damaged, delete it, and the one before it counts.
+                - Each partition gets the embedder that it had, so run reembed again after a restore point from
+                  during a change of the model. A workspace that is restored into a partition of another
+                  embedder is embedded again.
+                - The nodes stay ready during the restore of one workspace.""")
 public final class RestoreCommand extends OperationCommand {
     @Option(
             names = "--from",

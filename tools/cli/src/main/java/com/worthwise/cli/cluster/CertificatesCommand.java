@@ -15,7 +15,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "certificates",
-        description = "Create TLS certificates for nodes, and on first use the authority that signs them.")
+        description = "Create TLS certificates for nodes, and on first use the authority that signs them.",
+        footer = """
+
+                It prints the three tls.* settings of each host. A later run with the same DIR adds or renews
+                certificates with the same authority.""")
 public final class CertificatesCommand extends PrintingCommand {
     @Option(
             names = "--output-dir",

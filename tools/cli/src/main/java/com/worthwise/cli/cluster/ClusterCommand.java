@@ -51,7 +51,20 @@ public final class ClusterCommand {
     @Command(
             name = "start",
             description =
-                    "Start a process for each node, and the fake embedder. In an existing DIR, start what is down.")
+                    "Start a process for each node, and the fake embedder. In an existing DIR, start what is down.",
+            footer = """
+
+                    --nodes takes at most 198 nodes, and text+metadata=2 combines roles. The nodes share 75%% of the
+                    machine's memory unless node.memory is set. Settings are saved, and a changed one applies at
+                    each node's next start. A new security.administrator_key_version restarts the gateways, one at a
+                    time.
+
+                    Files in DIR:
+                    - cluster.json has gateways, embedder, embedder_pid, api_key_file, ca_file (with TLS), and nodes
+                      with name, roles, pid, data_dir and url. It is rewritten whenever a node starts.
+                    - api-key and cluster.secret have the administrator key and the nodes' secret, with mode 600.
+                    - launcher.json and config/ have the saved ports and settings.
+                    - nodes/NAME/ and logs/NAME.log have each node's data and log.""")
     static final class Start extends DirectoryCommand {
         @Option(
                 names = "--base-port",
@@ -111,7 +124,9 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "stop", description = "Stop every process. The data stays.")
+    @Command(name = "stop", description = "Stop every process. The data stays.", footer = """
+
+                    Each process gets SIGTERM, and SIGKILL after 25 s.""")
     static final class Stop extends DirectoryCommand {
         @Override
         String changeCluster() {

@@ -18,7 +18,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node in the foreground.")
+@Command(name = "node", description = "Run one node in the foreground.", footer = """
+
+                Every node needs the same --seeds and a copy of the same security.secret_file. A new cluster
+                with a copied secret starts once you create the empty file new-cluster in one seed's data
+                directory.
+
+                The JVM options are in bin/node-jvm.options, and WORTHWISE_JAVA_OPTIONS overrides them. The
+                setting node.memory sizes the heap and the caches. glibc's malloc is limited to two arenas,
+                because each arena retains freed memory. Entries in GLIBC_TUNABLES override that.""")
 public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--roles",

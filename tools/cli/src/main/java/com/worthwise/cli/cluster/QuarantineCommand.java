@@ -16,7 +16,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "quarantine", description = "List, restore or delete the log replicas that a node has quarantined.")
+@Command(
+        name = "quarantine",
+        description = "List, restore or delete the log replicas that a node has quarantined.",
+        footer = """
+
+                --restore merges no writes into a partition that has replaced the replica. It is refused if the
+                replica could displace the running controller or a current partition.""")
 public final class QuarantineCommand extends PrintingCommand {
     @Mixin
     private NodeCallOptions nodeOptions = new NodeCallOptions();

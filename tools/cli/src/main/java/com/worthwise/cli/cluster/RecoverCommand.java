@@ -36,7 +36,32 @@ import picocli.CommandLine.Option;
 /** Calls the node directly, with the cluster secret, because no gateway or controller may be able to serve. */
 @Command(
         name = "recover",
-        description = "Continue without a machine that is gone for good, from the best log of the remaining replicas.")
+        description = "Continue without a machine that is gone for good, from the best log of the remaining replicas.",
+        footer = """
+
+                Start every surviving node first, of any role, and power off a node that is only cut off or
+                paused. docs/recovery.md has the steps.
+
+                --lost-node is refused while that node answers, and begins no earlier than 5 s after --node has
+                started. Without --accept-data-loss, a group that can lose writes stays unchanged, and the exit
+                code is 1. A repeat with the same --node names the same losses, until that node restarts. If the
+                lost node starts with its old data, it exits or stays out on its old timeline.
+
+                --partition and --controller force one group that has no leader. Declare its missing nodes with
+                --lost-node afterwards.
+
+                After a forced recovery:
+                - The other replicas of the group are quarantined, and store replicas that have lost writes are
+                  rebuilt.
+                - If the best log lacks a split, a partition that was split off keeps its keys if it has a
+                  reachable replica with its state. Otherwise the parent's replacement takes them.
+                - No version is issued twice. A partition that had stopped skips 2^36 versions, and a
+                  replacement starts at a multiple of 2^43 above every earlier one that a running node knows.
+
+                Log entries of releases before 0.2.0 have no outcomes. A recovery past a damaged entry can drop
+                their conditional writes and small edits, and leaves a page without readers if it cannot know
+                them. If such an entry writes a row that is damaged on every replica, the partition answers 503
+                and names the page. Force that partition, and restore the page with import --overwrite.""")
 public final class RecoverCommand extends PrintingCommand {
     private static final long CONTROLLER_GROUP_ID = 0;
     private static final String RISK = """

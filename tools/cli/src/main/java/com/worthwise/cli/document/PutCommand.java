@@ -19,7 +19,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "put", description = "Create or replace a document.")
+@Command(name = "put", description = "Create or replace a document.", footer = """
+
+                A byte order mark at the start of a file or of standard input selects the encoding, and is not
+                part of the text. Numbers in --attributes stay as written.""")
 public final class PutCommand extends WorkspaceCommand {
     @Parameters(paramLabel = "DOCUMENT_ID", description = "Document ID.")
     private String documentId = "";

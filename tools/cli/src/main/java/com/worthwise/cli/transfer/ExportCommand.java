@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Print one workspace or all as JSON Lines, which import reads.")
+@Command(name = "export", description = "Print one workspace or all as JSON Lines, which import reads.", footer = """
+
+                The output has these lines:
+                - {"export":"start"} is the first, and {"export":"end","line_count":N} is the last.
+                - Each document and tombstone is a record, as GET /v1/workspaces/ID/records returns it.
+                - With --all-workspaces, a workspace that is deleted, empty or "reopened" has a line with
+                  workspace_id, deleted, deleted_version and deleted_time_ms, so that a restored cluster refuses
+                  the same late writes.
+
+                An export is not a snapshot. If a workspace is deleted meanwhile, an import skips its earlier
+                lines. API keys are not included. A document without an intact copy is named and left out, and
+                the exit code is 1.""")
 public final class ExportCommand extends ClientCommand {
     private static final int LISTING_LIMIT = 1000;
     /** Workspaces that are read at a time. */

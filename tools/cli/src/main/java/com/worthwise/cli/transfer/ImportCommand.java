@@ -22,7 +22,55 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description =
-                "Import a directory or zip archive of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.")
+                "Import a directory or zip archive of .md and .txt files, or a JSON Lines file. Exits with 1 if any failed.",
+        footer = """
+
+                Page files:
+                - The ID is --id-prefix and the relative path, whose middle becomes a hash above 256 bytes. A
+                  path in another Unicode normal form, as from macOS, is the same page.
+                - The title is that of the front matter, a leading heading, or else the file's name.
+                - A stored page keeps its readers and attributes, unless --overwrite is given. Readers without *
+                  change a public page only with --overwrite.
+                - If the workspace has a restricted page or tombstone, --reader is required to add a page or
+                  change a public one. To know that of a workspace from an earlier release, the import reads its
+                  records, which needs the scope read. Otherwise the scope write suffices without --wait.
+                - Hidden files and directories, such as .trash and __MACOSX, and links to directories are
+                  skipped.
+                - A single .jsonl.txt file, or one that starts with a JSON object, is read as JSON Lines. Any
+                  other page with JSON records outside Markdown code is refused, because it would lose their
+                  readers.
+                - Names in an archive are UTF-8, or else in --encoding or code page 437. Inner archives share
+                  their IDs. Two texts with one path, and damaged names, are reported.
+                - Undecodable bytes are an error.
+
+                JSON Lines:
+                - The last line of a document ID wins.
+                - A line that is invalid, refused or waiting still restricts the stored readers, unless it is
+                  from an export and could be older. After a 409, readers without * are also set if their source
+                  version is higher and they cannot see a text that the line replaces.
+                - Until the readers of a failed line are superseded, later lines of its document without readers
+                  are refused.
+                - A pipe is first copied into TMPDIR, because a later line can delete the workspace of earlier
+                  ones. If the input exceeds half of the free space there, lines with workspace_id are refused.
+
+                Exports:
+                - A line without the export's start and end lines, as from earlier releases, counts as exported
+                  if it has exactly an export's fields, order and spacing.
+                - Without --overwrite, nothing changes in a reopened workspace, unless a "reopened" line shows
+                  that the export followed its deletion.
+                - A "reopened" line leaves a live workspace unchanged if that has had this deletion or a later
+                  one. A workspace that has missed it is reported, and --overwrite DELETES AND REOPENS it, so
+                  import the parts of a divided export in order.
+                - Even with --overwrite, the workspace is only reported if its documents may be newer: if
+                  clients wrote to it and it has no deletion with a time, or if neither deletion has a time.
+
+                Failures:
+                - The import waits after a 429. A line above the workspace's max_chunks is reported, and a later
+                  import can write it.
+                - A write with an unknown outcome is resent, and applies at most once. Another client's change
+                  in between stays, and is reported.
+                - The import stops if the key is refused, the workspace is deleted, or the cluster is
+                  unavailable for five retry timeouts.""")
 public final class ImportCommand extends ClientCommand {
     private static final int MAX_CONCURRENCY = 64;
 
