@@ -401,7 +401,7 @@ final class ControllerState {
     /** The rows and log entries of earlier releases can have document IDs. */
     private static void removeDocumentIds(StateRow.Builder row) {
         if (row.hasOperation()) {
-            row.setOperation(VerificationOperation.removeDocumentIds(row.getOperation()));
+            row.setOperation(VerificationRecords.removeDocumentIds(row.getOperation()));
         }
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.worthwise.control.message.OperationRecord;
 import com.worthwise.control.message.SweepProgress;
 import com.worthwise.protocol.KeyRanges;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.OperationStatus;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +26,6 @@ import java.util.stream.Stream;
  * waits until it is back or replaced, and the operation fails after the stall timeout.
  */
 final class VerificationOperation extends SweepOperation {
-    private static final String EXAMPLES_PREFIX = ", such as: ";
-    private static final Pattern FORMATTED_DOCUMENT_KEY = Pattern.compile("[0-9a-f]{40,}");
     private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
 
     /** For each partition, a version that it had after the operation began. */
@@ -67,30 +63,7 @@ final class VerificationOperation extends SweepOperation {
 
     @Override
     OperationRecord createDurableRecord() {
-        return removeDocumentIds(record.build());
-    }
-
-    /**
-     * Examples, cursors and error messages name documents, whose IDs must not outlive their workspace in the
-     * controller's files. A cursor keeps the hash of its ID. A record of another kind is returned as it is.
-     */
-    static OperationRecord removeDocumentIds(OperationRecord record) {
-        if (!record.hasVerification()) {
-            return record;
-        }
-        OperationRecord.Builder durable = record.toBuilder();
-        for (SweepProgress.Cursor.Builder cursor :
-                durable.getVerificationBuilder().clearFindings().getCursorsBuilderList()) {
-            ByteString startKey = cursor.getRemainingRange().getStartKey();
-            if (!Keys.isWorkspaceBoundary(startKey)) {
-                cursor.getRemainingRangeBuilder().setStartKey(Keys.removeDocumentId(startKey));
-            }
-        }
-        String detail = record.getStatus().getDetail().split(EXAMPLES_PREFIX, 2)[0];
-        durable.getStatusBuilder()
-                .setDetail(FORMATTED_DOCUMENT_KEY.matcher(detail).replaceAll("(not stored)"));
-        durable.getStatusBuilder().getVerificationBuilder().clearRejectedDocuments();
-        return durable.build();
+        return VerificationRecords.removeDocumentIds(record.build());
     }
 
     @Override
@@ -111,7 +84,7 @@ final class VerificationOperation extends SweepOperation {
                 OperationStatus.State.SUCCEEDED,
                 differenceCount == 0
                         ? "every store replica agrees with the log"
-                        : differenceCount + " differences" + EXAMPLES_PREFIX
+                        : differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
                                 + String.join("; ", getProgress().getFindingsList()));
     }
 

@@ -49,6 +49,7 @@ public final class LogTables {
     public static final Table VERSIONS = new Table("versions", Table.Layout.QUEUE);
     public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL, VERSIONS);
 
+    static final byte[] VERSION_BASE_KEY = {0};
     static final byte[] POSITION_KEY = "position".getBytes(StandardCharsets.US_ASCII);
     static final byte[] PARTITION_KEY = "partition".getBytes(StandardCharsets.US_ASCII);
     /** The value is the latest BacklogSummary that this replica applied. */
@@ -211,7 +212,12 @@ public final class LogTables {
             }
         }
         batch.put(CONTROL, SWEEP_KEY, encodeLong(0));
-        StoredVersions.invalidateBase(batch);
+        invalidateStoredVersions(batch);
+    }
+
+    /** Deletes the base version from the table {@code versions}, so that the next start scans the rows. */
+    static void invalidateStoredVersions(WriteBatch batch) {
+        batch.delete(VERSIONS, VERSION_BASE_KEY);
     }
 
     private static void putTextValue(

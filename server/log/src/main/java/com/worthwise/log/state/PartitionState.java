@@ -256,7 +256,7 @@ public final class PartitionState {
         boolean loadEnded = applied.position().getRestore().getLoading()
                 && !position.getRestore().getLoading();
         if (loadEnded) {
-            StoredVersions.invalidateBase(batch);
+            LogTables.invalidateStoredVersions(batch);
         }
         writeBatch(database, batch, position);
         if (loadEnded) {

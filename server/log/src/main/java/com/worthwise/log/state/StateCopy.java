@@ -53,7 +53,7 @@ public final class StateCopy {
     static void writeBatch(Database database, CopyBatch copied) {
         PartitionReader reader = new PartitionReader(database);
         WriteBatch batch = new WriteBatch();
-        StoredVersions.invalidateBase(batch);
+        LogTables.invalidateStoredVersions(batch);
         Map<ByteString, WorkspaceReconstruction> reconstructions = new LinkedHashMap<>();
         for (CopyBatch.Workspace workspace : copied.getWorkspacesList()) {
             WorkspaceRow stored = reader.readWorkspace(workspace.getKey());

@@ -30,16 +30,11 @@ import org.roaringbitmap.RoaringBitmap;
 final class StoredVersions {
     static final long SEGMENT_VERSION_COUNT = 1 << 20;
 
-    private static final byte[] BASE_KEY = {0};
     private static final byte SEGMENT_PREFIX = 1;
     private static final byte DELTA_PREFIX = 2;
     private static final int MAX_VARINT_BYTES = 10;
 
     private StoredVersions() {}
-
-    static void invalidateBase(WriteBatch batch) {
-        batch.delete(LogTables.VERSIONS, BASE_KEY);
-    }
 
     /** Adds the delta of the versions in ({@code previousVersion}, {@code appliedVersion}], and returns its size. */
     static int putDelta(
@@ -80,7 +75,7 @@ final class StoredVersions {
 
     /** Call it once every segment was written at {@code baseVersion} or later. */
     static void putBase(WriteBatch batch, long baseVersion) {
-        batch.put(LogTables.VERSIONS, BASE_KEY, LogTables.encodeLong(baseVersion));
+        batch.put(LogTables.VERSIONS, LogTables.VERSION_BASE_KEY, LogTables.encodeLong(baseVersion));
         batch.deleteRange(LogTables.VERSIONS, createKey(DELTA_PREFIX, 0), createKey(DELTA_PREFIX, baseVersion + 1));
     }
 
@@ -89,7 +84,7 @@ final class StoredVersions {
 
     /** Returns the state at {@code appliedVersion}, which is that of {@code database}, or null if the rows do not give it. */
     static @Nullable Contents readContents(DatabaseReader database, long appliedVersion) {
-        byte[] base = database.getValue(LogTables.VERSIONS, BASE_KEY);
+        byte[] base = database.getValue(LogTables.VERSIONS, LogTables.VERSION_BASE_KEY);
         if (base == null) {
             return null;
         }
