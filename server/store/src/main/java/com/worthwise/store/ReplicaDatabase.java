@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The database of a replica with the checkpoint that describes its rows. Changed on the replica's loop only. */
-final class ReplicaDatabase {
+public final class ReplicaDatabase {
     private static final Table CHECKPOINT_TABLE = new Table("checkpoint", Table.Layout.SMALL_VALUES);
     private static final byte[] CHECKPOINT_KEY = {0};
 
@@ -26,10 +26,10 @@ final class ReplicaDatabase {
     private long writtenBytes;
 
     /** The rows of a replica at one instant, and the checkpoint that describes them. */
-    record View(Database.Snapshot rows, ReplicaCheckpoint checkpoint) {}
+    public record View(Database.Snapshot rows, ReplicaCheckpoint checkpoint) {}
 
     /** Opens or creates the database at {@code path}. */
-    ReplicaDatabase(Disk disk, String path, StoreFactory factory, String embedder) {
+    public ReplicaDatabase(Disk disk, String path, StoreFactory factory, String embedder) {
         rangeTables = Stream.concat(Stream.of(factory.getDocumentTable()), factory.getDetailTables().stream())
                 .toList();
         allTables = Stream.of(rangeTables, factory.getLocalTables(), List.of(CHECKPOINT_TABLE))
@@ -44,44 +44,44 @@ final class ReplicaDatabase {
         }
     }
 
-    static Cursor openCursor(DatabaseReader reader, Table table, KeyRange range) {
+    public static Cursor openCursor(DatabaseReader reader, Table table, KeyRange range) {
         return reader.openCursor(
                 table, range.getStartKey().toByteArray(), range.getEndKey().toByteArray());
     }
 
-    Database getDatabase() {
+    public Database getDatabase() {
         return database;
     }
 
-    Table getDocumentTable() {
+    public Table getDocumentTable() {
         return rangeTables.getFirst();
     }
 
     /** Returns the tables whose keys start with a document key, the document table first. */
-    List<Table> getRangeTables() {
+    public List<Table> getRangeTables() {
         return rangeTables;
     }
 
-    List<Table> getAllTables() {
+    public List<Table> getAllTables() {
         return allTables;
     }
 
-    ReplicaCheckpoint getCheckpoint() {
+    public ReplicaCheckpoint getCheckpoint() {
         return checkpoint;
     }
 
     /** Returns the bytes of the keys and values that were committed since the database was opened, without checkpoints. */
-    long getWrittenBytes() {
+    public long getWrittenBytes() {
         return writtenBytes;
     }
 
     /** Returns a view whose snapshot the caller must close. */
-    View createView() {
+    public View createView() {
         return new View(database.createSnapshot(), checkpoint);
     }
 
     /** Writes {@code mutations} and {@code next} atomically, and runs {@code onCommit} before it publishes {@code next}. */
-    void commitBatch(WriteBatch mutations, ReplicaCheckpoint next, Runnable onCommit) {
+    public void commitBatch(WriteBatch mutations, ReplicaCheckpoint next, Runnable onCommit) {
         writtenBytes += mutations.getSizeBytes();
         mutations.put(CHECKPOINT_TABLE, CHECKPOINT_KEY, next.toByteArray());
         database.write(mutations);
@@ -91,7 +91,7 @@ final class ReplicaDatabase {
     }
 
     /** Publishes a checkpoint for unchanged rows, without a write: the stored one remains valid for them. */
-    void updateCheckpoint(ReplicaCheckpoint next) {
+    public void updateCheckpoint(ReplicaCheckpoint next) {
         // An idle feed advances the log time only, which is not worth a flush.
         checkpointUnwritten |= !next.toBuilder()
                 .clearFreshness()
@@ -101,14 +101,14 @@ final class ReplicaDatabase {
     }
 
     /** Writes the published checkpoint, so that the next flush makes it durable. */
-    void writeCheckpoint() {
+    public void writeCheckpoint() {
         if (checkpointUnwritten) {
             commitBatch(new WriteBatch(), checkpoint, () -> {});
         }
     }
 
     /** Blocks while it counts the chunks of the documents of {@code range} in {@code reader}. */
-    long countChunks(DatabaseReader reader, KeyRange range) {
+    public long countChunks(DatabaseReader reader, KeyRange range) {
         long chunkCount = 0;
         byte[] prefix = new byte[DocumentRows.PREFIX_BYTES];
         try (Cursor cursor = openCursor(reader, getDocumentTable(), range)) {
@@ -121,7 +121,7 @@ final class ReplicaDatabase {
     }
 
     /** Blocks while it compacts {@code range} in the range tables. Returns false if the disk lacked the space for one. */
-    boolean compactRange(KeyRange range) {
+    public boolean compactRange(KeyRange range) {
         boolean complete = true;
         for (Table table : rangeTables) {
             complete &= database.tryCompactRange(

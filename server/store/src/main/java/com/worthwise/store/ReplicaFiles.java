@@ -19,17 +19,17 @@ import org.slf4j.LoggerFactory;
  * store/REPLICA_ID/corrupt    a database that is being deleted
  * </pre>
  */
-final class ReplicaFiles {
+public final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     private static final String ROOT_DIRECTORY = "store";
 
     private final Disk disk;
 
-    ReplicaFiles(Disk disk) {
+    public ReplicaFiles(Disk disk) {
         this.disk = disk;
     }
 
-    static String getDatabasePath(long replicaId) {
+    public static String getDatabasePath(long replicaId) {
         return getDirectory(replicaId) + "/data";
     }
 
@@ -38,7 +38,7 @@ final class ReplicaFiles {
     }
 
     /** Returns the manifests, and deletes each replica without a valid one. The controller assigns those again. */
-    List<ReplicaManifest> loadManifests() {
+    public List<ReplicaManifest> loadManifests() {
         List<ReplicaManifest> manifests = new ArrayList<>();
         for (String name : disk.listDirectory(ROOT_DIRECTORY)) {
             if (name.matches("\\d{1,20}")) {
@@ -49,17 +49,17 @@ final class ReplicaFiles {
         return manifests;
     }
 
-    void writeManifest(ReplicaManifest manifest) {
+    public void writeManifest(ReplicaManifest manifest) {
         disk.writeRecord(getManifestPath(manifest.getReplicaId()), manifest.toByteArray());
     }
 
-    ReplicaDatabase openDatabase(long replicaId, StoreFactory factory, String embedder) {
+    public ReplicaDatabase openDatabase(long replicaId, StoreFactory factory, String embedder) {
         disk.deletePath(getCorruptPath(replicaId));
         return new ReplicaDatabase(disk, getDatabasePath(replicaId), factory, embedder);
     }
 
     /** Removes the closed database with one rename, so that a crash cannot leave a part of it. */
-    void discardDatabase(long replicaId) {
+    public void discardDatabase(long replicaId) {
         disk.deletePath(getCorruptPath(replicaId));
         if (disk.listDirectory(getDirectory(replicaId)).contains("data")) {
             disk.renamePath(getDatabasePath(replicaId), getCorruptPath(replicaId));
@@ -67,12 +67,12 @@ final class ReplicaFiles {
     }
 
     /** Removes the closed database, and releases its space at once. */
-    void deleteDatabase(long replicaId) {
+    public void deleteDatabase(long replicaId) {
         discardDatabase(replicaId);
         disk.deletePath(getCorruptPath(replicaId));
     }
 
-    void deleteReplica(long replicaId) {
+    public void deleteReplica(long replicaId) {
         disk.deletePath(getManifestPath(replicaId));
         disk.deletePath(getDirectory(replicaId));
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The loop of one replica. An exception in a task closes that replica instead of halting the node. */
-final class ReplicaLoop implements EventLoop {
+public final class ReplicaLoop implements EventLoop {
     private static final String DEFECT_PREFIX = "a task failed unexpectedly: ";
 
     private final EventLoop delegate;
@@ -23,7 +23,7 @@ final class ReplicaLoop implements EventLoop {
     private long cpuNanos;
 
     /** {@code onFailure} runs on the loop. */
-    ReplicaLoop(NodeEnvironment environment, String name, Consumer<DiskException> onFailure) {
+    public ReplicaLoop(NodeEnvironment environment, String name, Consumer<DiskException> onFailure) {
         delegate = environment.createEventLoop(name);
         backgroundExecutor = environment.getBackgroundExecutor();
         clock = environment.getClock();
@@ -54,41 +54,41 @@ final class ReplicaLoop implements EventLoop {
     }
 
     /** Returns true if {@code failure} reports an unexpected exception of a task. */
-    static boolean isDefect(DiskException failure) {
+    public static boolean isDefect(DiskException failure) {
         return String.valueOf(failure.getMessage()).startsWith(DEFECT_PREFIX);
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed;
     }
 
     /** Returns the time for which tasks have run on the loop. Call it on the loop. */
-    long getBusyNanos() {
+    public long getBusyNanos() {
         return busyNanos;
     }
 
     /** Returns the part of {@link #getBusyNanos} in which the tasks had a core. Call it on the loop. */
-    long getCpuNanos() {
+    public long getCpuNanos() {
         return cpuNanos;
     }
 
-    void runInBackground(Runnable task) {
+    public void runInBackground(Runnable task) {
         runOnExecutor(backgroundExecutor, task);
     }
 
-    void runOnExecutor(Executor executor, Runnable task) {
+    public void runOnExecutor(Executor executor, Runnable task) {
         executor.execute(() -> runTask(task));
     }
 
     /** Runs {@code task} on the background pool and then, unless it failed, {@code onCompletion} on the loop. */
-    void runInBackground(Runnable task, Runnable onCompletion) {
+    public void runInBackground(Runnable task, Runnable onCompletion) {
         runInBackground(() -> {
             task.run();
             execute(onCompletion);
         });
     }
 
-    void reportFailure(DiskException failure) {
+    public void reportFailure(DiskException failure) {
         if (failure.getKind() == DiskException.Kind.CLOSED || closed) {
             return;
         }

@@ -59,7 +59,7 @@ public final class StoreSettings {
 
     private StoreSettings() {}
 
-    static int getBatchBytes(Settings settings) {
+    public static int getBatchBytes(Settings settings) {
         return Math.clamp(settings.get(BATCH_BYTES), 1, MAX_BATCH_BYTES);
     }
 }

@@ -44,7 +44,7 @@ public final class VerificationReport {
         }
     }
 
-    void addCheckedDocument() {
+    public void addCheckedDocument() {
         counts.setCheckedDocumentCount(counts.getCheckedDocumentCount() + 1);
     }
 

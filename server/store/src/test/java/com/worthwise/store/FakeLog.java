@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three log nodes and a controller that answer a store's requests from {@link FakePartition}s, without consensus. */
-final class FakeLog {
+public final class FakeLog {
     static final List<String> ADDRESSES = List.of("log0:1", "log1:1", "log2:1");
     static final String CONTROLLER_ADDRESS = "controller:1";
 
@@ -86,7 +86,7 @@ final class FakeLog {
     }
 
     /** Puts a document with one chunk for each element of {@code chunks}. */
-    long putDocument(ByteString key, String... chunks) {
+    public long putDocument(ByteString key, String... chunks) {
         byte[] text = String.join("", chunks).getBytes(StandardCharsets.UTF_8);
         ChunkList.Builder chunkList = new ChunkList.Builder(text);
         int startByte = 0;
@@ -115,7 +115,7 @@ final class FakeLog {
                 Change.newBuilder().setKind(Change.Kind.DOCUMENT_TOMBSTONE).setKey(key));
     }
 
-    long deleteWorkspace(ByteString workspaceKey) {
+    public long deleteWorkspace(ByteString workspaceKey) {
         return appendChange(
                 Change.newBuilder().setKind(Change.Kind.WORKSPACE_DELETION).setKey(workspaceKey));
     }

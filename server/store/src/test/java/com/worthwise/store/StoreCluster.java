@@ -46,6 +46,7 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.store.metadata.MetadataStoreFactory;
+import com.worthwise.store.replica.StoreService;
 import com.worthwise.store.text.TextStoreFactory;
 import io.micrometer.core.instrument.Counter;
 import java.lang.reflect.Proxy;
@@ -62,12 +63,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Simulated store nodes that follow a {@link FakeLog}. Replica N is on a node of its own, {@code getAddress(N)}. */
-final class StoreCluster {
-    static final ByteString WORKSPACE = Keys.createWorkspaceKey("workspace");
+public final class StoreCluster {
+    public static final ByteString WORKSPACE = Keys.createWorkspaceKey("workspace");
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    final Simulation simulation;
-    final FakeLog log;
+    public final Simulation simulation;
+    public final FakeLog log;
 
     /** Each read of a node's monotonic clock advances it by this, so that time passes within a task. */
     Duration clockStep = Duration.ZERO;
@@ -80,7 +81,7 @@ final class StoreCluster {
     private final Map<Long, ReplicaHandle> handles = new TreeMap<>();
     private boolean storeVeto;
 
-    StoreCluster(long seed, Settings settings, ShardDescriptor... shards) {
+    public StoreCluster(long seed, Settings settings, ShardDescriptor... shards) {
         this(seed, settings, SimulatedNode::getDisk, shards);
     }
 
@@ -95,7 +96,7 @@ final class StoreCluster {
     }
 
     /** Returns a shard at epoch 1 whose ID is its first replica's. */
-    static ShardDescriptor createShard(Role store, KeyRange range, long... replicaIds) {
+    public static ShardDescriptor createShard(Role store, KeyRange range, long... replicaIds) {
         ShardDescriptor.Builder shard = ShardDescriptor.newBuilder()
                 .setStore(store)
                 .setShardId(replicaIds[0])
@@ -107,27 +108,27 @@ final class StoreCluster {
         return shard.build();
     }
 
-    static String getAddress(long replicaId) {
+    public static String getAddress(long replicaId) {
         return "store" + replicaId + ":1";
     }
 
-    static ByteString createKey(String documentId) {
+    public static ByteString createKey(String documentId) {
         return Keys.createDocumentKey(WORKSPACE, documentId);
     }
 
     /** Returns the keys of {@code count} documents of a workspace, in key order. */
-    static List<ByteString> createKeys(ByteString workspaceKey, int count) {
+    public static List<ByteString> createKeys(ByteString workspaceKey, int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> Keys.createDocumentKey(workspaceKey, "document-" + index))
                 .sorted(Keys::compareKeys)
                 .toList();
     }
 
-    static KeyRange createRangeBelow(ByteString key) {
+    public static KeyRange createRangeBelow(ByteString key) {
         return KeyRanges.createRange(ByteString.EMPTY, key);
     }
 
-    static KeyRange createRangeFrom(ByteString key) {
+    public static KeyRange createRangeFrom(ByteString key) {
         return KeyRanges.createRange(key, ByteString.EMPTY);
     }
 
@@ -135,7 +136,7 @@ final class StoreCluster {
         shard.getReplicasList().forEach(replica -> startNode(replica.getReplicaId()));
     }
 
-    void startNode(long replicaId) {
+    public void startNode(long replicaId) {
         SimulatedNode node = simulation.startNode(getAddress(replicaId), settings);
         NodeContext context = NodeContext.createContext(
                 replaceDiskAndClock(node, diskProvider.apply(node), new SteppingClock(node)),
@@ -153,7 +154,7 @@ final class StoreCluster {
         context.controllerLink().start();
     }
 
-    SimulatedNode getNode(long replicaId) {
+    public SimulatedNode getNode(long replicaId) {
         return Objects.requireNonNull(nodes.get(replicaId));
     }
 
@@ -161,7 +162,7 @@ final class StoreCluster {
         return Objects.requireNonNull(services.get(replicaId));
     }
 
-    ReplicaHandle getHandle(long replicaId) {
+    public ReplicaHandle getHandle(long replicaId) {
         return Objects.requireNonNull(handles.get(replicaId));
     }
 
@@ -217,7 +218,7 @@ final class StoreCluster {
                                         .getVersion());
     }
 
-    void waitUntilInSync() {
+    public void waitUntilInSync() {
         log.listShards()
                 .forEach(shard -> shard.getReplicasList().forEach(replica -> waitUntilInSync(replica.getReplicaId())));
     }
@@ -227,7 +228,8 @@ final class StoreCluster {
         return client.call(getAddress(replicaId), method, request, TIMEOUT);
     }
 
-    <Q extends MessageLite, R extends MessageLite> R callReplica(long replicaId, RpcMethod<Q, R> method, Q request) {
+    public <Q extends MessageLite, R extends MessageLite> R callReplica(
+            long replicaId, RpcMethod<Q, R> method, Q request) {
         return simulation.waitForResult(startCall(replicaId, method, request));
     }
 
@@ -258,7 +260,7 @@ final class StoreCluster {
     }
 
     /** Asks for the chunks of {@code key} that have the hashes of {@code chunks}. */
-    List<String> readChunks(long replicaId, ByteString key, String... chunks) {
+    public List<String> readChunks(long replicaId, ByteString key, String... chunks) {
         GetChunkTextsRequest.Builder request = GetChunkTextsRequest.newBuilder()
                 .setTarget(
                         createTarget(replicaId, getHandle(replicaId).getShard().getEpoch()));
@@ -301,7 +303,7 @@ final class StoreCluster {
     }
 
     /** Waits for every replica in the shard table, and checks its rows and its chunk count against the log. */
-    void assertConverged() {
+    public void assertConverged() {
         waitUntilInSync();
         // The chunks of a range deletion are subtracted in the background.
         simulation.runFor(Duration.ofMillis(50));

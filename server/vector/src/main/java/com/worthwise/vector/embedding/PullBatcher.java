@@ -5,7 +5,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
-import com.worthwise.store.NodeBatcher;
+import com.worthwise.store.shared.NodeBatcher;
 import com.worthwise.vector.message.PullBatchRequest;
 import com.worthwise.vector.message.PullBatchResponse;
 import com.worthwise.vector.message.PullVectorsRequest;
