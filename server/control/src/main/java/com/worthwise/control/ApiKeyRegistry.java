@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;
+import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.ApiKeys;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;

@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import com.google.protobuf.Empty;
 import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.worthwise.routing.tenant.LimitTable;

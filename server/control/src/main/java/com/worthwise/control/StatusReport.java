@@ -1,12 +1,19 @@
 package com.worthwise.control;
 
 import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.node.NodeRegistry;
+import com.worthwise.control.node.TrackedNode;
+import com.worthwise.control.operation.OperationManager;
+import com.worthwise.control.partition.ClusterObserver;
+import com.worthwise.control.partition.TrackedGroup;
+import com.worthwise.control.partition.TrackedPartition;
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.MemberView;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.control.planner.VoterPlacement;
+import com.worthwise.control.recovery.TimelineMonitor;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;

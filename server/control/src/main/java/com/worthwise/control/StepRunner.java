@@ -2,10 +2,15 @@ package com.worthwise.control;
 
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.RaftHost;
+import com.worthwise.control.operation.OperationManager;
+import com.worthwise.control.partition.PartitionTracker;
+import com.worthwise.control.partition.ShardChanges;
+import com.worthwise.control.partition.TrackedGroup;
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.Step;
 import com.worthwise.control.planner.Subject;
 import com.worthwise.control.planner.Transitions;
+import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.LogMethods;

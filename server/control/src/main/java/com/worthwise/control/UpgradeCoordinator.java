@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.worthwise.control.node.TrackedNode;
 import com.worthwise.protocol.message.VersionStatus;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.control.state.ControlSettings;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Role;

@@ -7,6 +7,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.planner.ClusterModel;
+import com.worthwise.control.recovery.SeedHistory;
+import com.worthwise.control.state.ControlSettings;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;

@@ -1,5 +1,6 @@
 package com.worthwise.control;
 
+import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.protocol.message.GroupMembership;
 
 /** The history of a node that starts with the file {@code new-cluster}, which lasts until the first heartbeat response. */

@@ -2,6 +2,7 @@ package com.worthwise.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.control.state.ControllerState;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ErasureRequest;
 import com.worthwise.protocol.message.StartOperationRequest;

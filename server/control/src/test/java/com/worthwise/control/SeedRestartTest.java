@@ -4,6 +4,8 @@ import static com.worthwise.control.FakeCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.consensus.message.FetchLogRequest;
+import com.worthwise.control.recovery.SeedHistory;
+import com.worthwise.control.state.ControlSettings;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;

@@ -3,6 +3,7 @@ package com.worthwise.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.control.node.TrackedNode;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.VersionStatus;
 import com.worthwise.runtime.format.ClusterVersion;

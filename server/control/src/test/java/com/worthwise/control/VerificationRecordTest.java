@@ -7,6 +7,8 @@ import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.OperationRecord;
 import com.worthwise.control.message.StateCopy;
 import com.worthwise.control.message.StateRow;
+import com.worthwise.control.state.ControlSettings;
+import com.worthwise.control.state.ControllerState;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.OperationStatus;

@@ -3,7 +3,7 @@ package com.worthwise.node;
 import com.worthwise.backup.BackupService;
 import com.worthwise.consensus.RaftHost;
 import com.worthwise.control.ControllerService;
-import com.worthwise.control.SeedHistory;
+import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.GroupMembership;

@@ -2,7 +2,7 @@ package com.worthwise.node;
 
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.objects.ObjectStores;
-import com.worthwise.control.SeedHistory;
+import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.ClusterSecret;

@@ -2,7 +2,7 @@ package com.worthwise.node;
 
 import com.worthwise.backup.BackupSettings;
 import com.worthwise.consensus.replica.ConsensusSettings;
-import com.worthwise.control.ControlSettings;
+import com.worthwise.control.state.ControlSettings;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.gateway.GatewaySettings;
 import com.worthwise.gateway.admission.LimitSettings;

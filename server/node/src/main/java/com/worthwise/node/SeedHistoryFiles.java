@@ -1,6 +1,6 @@
 package com.worthwise.node;
 
-import com.worthwise.control.SeedHistory;
+import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.runtime.SecretOrigin;
 import com.worthwise.runtime.disk.DurableFiles;

@@ -1,11 +1,11 @@
 package com.worthwise.control.planner;
 
-import com.worthwise.control.ControlSettings;
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.ClusterView.NodeView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.ClusterView.ReplicaRates;
 import com.worthwise.control.planner.ClusterView.ReplicaView;
+import com.worthwise.control.state.ControlSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Replica;

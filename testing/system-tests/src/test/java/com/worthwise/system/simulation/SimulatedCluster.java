@@ -3,7 +3,7 @@ package com.worthwise.system.simulation;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
-import com.worthwise.control.SeedHistory;
+import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;

@@ -1,0 +1,184 @@
+package com.worthwise.control.operation;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.control.message.OperationRecord;
+import com.worthwise.control.message.SweepProgress;
+import com.worthwise.control.node.TrackedNode;
+import com.worthwise.control.partition.ClusterObserver;
+import com.worthwise.control.partition.TrackedPartition;
+import com.worthwise.control.state.VerificationRecords;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.StoreMethods;
+import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.protocol.message.VerifyReplicaRequest;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Has every store replica compare its rows with the log. A replica that cannot be reached is never skipped: the cursor
+ * waits until it is back or replaced, and the operation fails after the stall timeout.
+ */
+final class VerificationOperation extends SweepOperation {
+    private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
+
+    /** For each partition, a version that it had after the operation began. */
+    private final Map<Long, Long> minVersions = new HashMap<>();
+
+    VerificationOperation(ClusterObserver cluster, OperationRecord record) {
+        super(cluster, record);
+    }
+
+    @Override
+    SweepProgress.Builder getProgress() {
+        return record.getVerificationBuilder();
+    }
+
+    @Override
+    CompletableFuture<Visit> visitRange(ShardDescriptor shard, KeyRange range) {
+        // The first replica decides how far this visit goes, and the others compare the same keys.
+        return getMinVersion(range.getStartKey())
+                .thenCompose(minVersion -> compareRows(shard, shard.getReplicas(0), range, minVersion)
+                        .thenCompose(first -> {
+                            KeyRange compared = KeyRanges.createRange(range.getStartKey(), first.endKey());
+                            return Futures.collectResults(shard.getReplicasList().stream()
+                                            .skip(1)
+                                            .map(replica -> compareAllRows(shard, replica, compared, minVersion))
+                                            .toList())
+                                    .thenApply(others ->
+                                            others.stream().reduce(first, VerificationOperation::mergeVisits));
+                        }));
+    }
+
+    @Override
+    void recordCounts(VerificationCounts counts) {
+        record.getStatusBuilder().setVerification(addCounts(record.getStatus().getVerification(), counts));
+    }
+
+    @Override
+    OperationRecord createDurableRecord() {
+        return VerificationRecords.removeDocumentIds(record.build());
+    }
+
+    @Override
+    void finishSweep() {
+        for (TrackedNode node : cluster.registry().getNodes()) {
+            String cause = node.traffic.getModelMismatch();
+            if (!cause.isEmpty()
+                    && cluster.registry()
+                            .getHealth(node.descriptor.getAddress())
+                            .isUp()) {
+                finishOperation(OperationStatus.State.FAILED, node.descriptor.getName() + " reports a " + cause);
+                return;
+            }
+        }
+        VerificationCounts counts = record.getStatus().getVerification();
+        long differenceCount = counts.getMissingCount() + counts.getOrphanedCount() + counts.getMismatchedCount();
+        finishOperation(
+                OperationStatus.State.SUCCEEDED,
+                differenceCount == 0
+                        ? "every store replica agrees with the log"
+                        : differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
+                                + String.join("; ", getProgress().getFindingsList()));
+    }
+
+    private CompletableFuture<Long> getMinVersion(ByteString key) {
+        TrackedPartition partition = cluster.partitions().getPartition(key);
+        Long known = minVersions.get(partition.partitionId);
+        if (known != null) {
+            return CompletableFuture.completedFuture(known);
+        }
+        return cluster.partitions().readPartition(partition).thenApply(response -> {
+            if (!KeyRanges.containsKey(response.getPartition().getRange(), key)) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "partition " + partition.partitionId + " was split");
+            }
+            minVersions.put(partition.partitionId, response.getAppliedVersion());
+            return response.getAppliedVersion();
+        });
+    }
+
+    private CompletableFuture<Visit> compareAllRows(
+            ShardDescriptor shard, Replica replica, KeyRange range, long minVersion) {
+        return compareRows(shard, replica, range, minVersion)
+                .thenCompose(visit -> visit.endKey().equals(range.getEndKey())
+                        ? CompletableFuture.completedFuture(visit)
+                        : compareAllRows(
+                                        shard,
+                                        replica,
+                                        range.toBuilder()
+                                                .setStartKey(visit.endKey())
+                                                .build(),
+                                        minVersion)
+                                .thenApply(rest -> mergeVisits(visit, rest)));
+    }
+
+    private CompletableFuture<Visit> compareRows(
+            ShardDescriptor shard, Replica replica, KeyRange range, long minVersion) {
+        VerifyReplicaRequest request = VerifyReplicaRequest.newBuilder()
+                .setReplicaId(replica.getReplicaId())
+                .setRange(range)
+                .setMinVersion(minVersion)
+                .build();
+        String replicaName = describeReplica(shard, replica);
+        return cluster.callWhileUp(replica.getAddress(), StoreMethods.VERIFY_REPLICA, request, COMPARISON_TIMEOUT)
+                .exceptionally(failure -> {
+                    RpcException exception = RpcException.fromFailure(failure);
+                    throw new RpcException(
+                            exception.getStatus(), "cannot verify " + replicaName + ": " + exception.getMessage());
+                })
+                .thenApply(response -> {
+                    // Documents and chunks are counted once, and differences once for each replica.
+                    VerificationCounts.Builder counts = response.getCounts().toBuilder();
+                    boolean first = replica.equals(shard.getReplicas(0));
+                    if (!first || shard.getStore() != Role.METADATA) {
+                        counts.clearCheckedDocumentCount();
+                    }
+                    if (!first) {
+                        counts.clearPendingChunkCount()
+                                .clearRejectedChunkCount()
+                                .clearRejectedDocuments();
+                    }
+                    return new Visit(
+                            response.hasNextKey()
+                                    ? ByteString.copyFrom(response.getNextKey().toByteArray())
+                                    : range.getEndKey(),
+                            counts.build(),
+                            response.getExamplesList().stream()
+                                    .map(example -> replicaName + ": " + example)
+                                    .toList());
+                });
+    }
+
+    private static Visit mergeVisits(Visit earlier, Visit later) {
+        return new Visit(
+                later.endKey(),
+                addCounts(earlier.counts(), later.counts()),
+                Stream.concat(earlier.findings().stream(), later.findings().stream())
+                        .toList());
+    }
+
+    private static VerificationCounts addCounts(VerificationCounts left, VerificationCounts right) {
+        return VerificationCounts.newBuilder()
+                .setCheckedDocumentCount(left.getCheckedDocumentCount() + right.getCheckedDocumentCount())
+                .setMissingCount(left.getMissingCount() + right.getMissingCount())
+                .setOrphanedCount(left.getOrphanedCount() + right.getOrphanedCount())
+                .setMismatchedCount(left.getMismatchedCount() + right.getMismatchedCount())
+                .setPendingChunkCount(left.getPendingChunkCount() + right.getPendingChunkCount())
+                .setRejectedChunkCount(left.getRejectedChunkCount() + right.getRejectedChunkCount())
+                .addAllRejectedDocuments(Stream.concat(
+                                left.getRejectedDocumentsList().stream(), right.getRejectedDocumentsList().stream())
+                        .limit(StoreMethods.MAX_REJECTED_DOCUMENT_COUNT)
+                        .toList())
+                .build();
+    }
+}
