@@ -17,7 +17,7 @@ public record Membership(long index, List<Replica> voters, List<Replica> learner
         learners = List.copyOf(learners);
     }
 
-    static Membership fromRecord(MembershipRecord record) {
+    public static Membership fromRecord(MembershipRecord record) {
         return new Membership(
                 record.getPosition().getIndex(),
                 Memberships.toReplicas(record.getVotersList()),

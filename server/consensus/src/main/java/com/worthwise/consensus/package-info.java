@@ -1,5 +1,5 @@
 /**
- * Raft groups on one write-ahead log per node. {@link com.worthwise.consensus.RaftHost} is the entry point. A role
+ * Raft groups on one write-ahead log per node. {@link com.worthwise.consensus.host.RaftHost} is the entry point. A role
  * implements {@link com.worthwise.consensus.StateMachine} and reaches its group through {@link
  * com.worthwise.consensus.RaftGroup}.
  *

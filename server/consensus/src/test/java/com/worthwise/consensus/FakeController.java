@@ -1,5 +1,6 @@
 package com.worthwise.consensus;
 
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.replica.EpochRegistry;
 import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.protocol.message.RegisterNodeResponse;

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
  * A state machine that stores the first line of every command in order, and returns its position. {@code split N} also
  * creates group N, and {@code throw} throws.
  */
-final class HistoryMachine implements StateMachine {
+public final class HistoryMachine implements StateMachine {
     /** Checks each applied command against the other replicas. */
     interface ApplyListener {
         void recordApplied(long groupId, long position, String name);
@@ -32,7 +32,7 @@ final class HistoryMachine implements StateMachine {
     private static final byte[] PROGRESS_KEY = {(byte) 0xff};
 
     final RaftGroup group;
-    final List<Split> reportedSplits = new ArrayList<>();
+    public final List<Split> reportedSplits = new ArrayList<>();
     private final Database database;
     private final ApplyListener listener;
     private long appliedIndex;

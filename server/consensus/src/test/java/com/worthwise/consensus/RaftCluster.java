@@ -3,6 +3,7 @@ package com.worthwise.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.ConsensusSettings;
@@ -46,14 +47,14 @@ import java.util.stream.Stream;
  * Simulated nodes that run {@link HistoryMachine}. It fails the run if two replicas apply different commands at one
  * position, and records what was acknowledged and what was refused.
  */
-final class RaftCluster {
-    static final long GROUP = 1;
-    static final String A = "a:1";
+public final class RaftCluster {
+    public static final long GROUP = 1;
+    public static final String A = "a:1";
     static final String B = "b:1";
     static final String C = "c:1";
-    static final String D = "d:1";
+    public static final String D = "d:1";
     static final String E = "e:1";
-    static final List<String> FOUNDERS = List.of(A, B, C);
+    public static final List<String> FOUNDERS = List.of(A, B, C);
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     /** Small enough that a few hundred commands cause state copies and checkpoints. */
     static final Settings SMALL_LOGS = Settings.DEFAULTS
@@ -64,7 +65,7 @@ final class RaftCluster {
 
     private record Slot(long groupId, long position) {}
 
-    final Simulation simulation;
+    public final Simulation simulation;
     final SimulatedNetwork network;
     final FakeController controller = new FakeController();
     private final Settings settings;
@@ -91,7 +92,7 @@ final class RaftCluster {
         createGroup(firstGroupId, FOUNDERS);
     }
 
-    RaftCluster(long seed) {
+    public RaftCluster(long seed) {
         this(seed, Settings.DEFAULTS);
     }
 
@@ -118,7 +119,7 @@ final class RaftCluster {
         awaitConvergence(groupId);
     }
 
-    void startNode(String address) {
+    public void startNode(String address) {
         SimulatedNode node = simulation.startNode(address, settings);
         StateMachineFactory<HistoryMachine> factory = new StateMachineFactory<>() {
             @Override
@@ -213,7 +214,7 @@ final class RaftCluster {
     }
 
     /** Drops the Raft messages for which {@code filter}, given the receiver's address, returns true. */
-    void dropEnvelopes(BiPredicate<String, RaftEnvelope> filter) {
+    public void dropEnvelopes(BiPredicate<String, RaftEnvelope> filter) {
         network.setInterceptor((message, deliver) -> {
             if (!(message.payload() instanceof RaftEnvelope envelope && filter.test(message.receiver(), envelope))) {
                 deliver.accept(message.payload());
@@ -231,17 +232,17 @@ final class RaftCluster {
         hostsByAddress.get(address).wal().setStalled(stalled);
     }
 
-    LocalReplicas<HistoryMachine> getReplicas(String address) {
+    public LocalReplicas<HistoryMachine> getReplicas(String address) {
         return hostsByAddress.get(address).replicas();
     }
 
     /** Returns null if the node is down or has no open replica. */
-    HistoryMachine findMachine(long groupId, String address) {
+    public HistoryMachine findMachine(long groupId, String address) {
         Host host = hostsByAddress.get(address);
         return host != null && host.node().isRunning() ? host.replicas().findStateMachine(groupId) : null;
     }
 
-    RaftGroup getGroup(String address) {
+    public RaftGroup getGroup(String address) {
         return findMachine(GROUP, address).group;
     }
 
@@ -273,7 +274,7 @@ final class RaftCluster {
         return findLeader(groupId);
     }
 
-    void waitUntil(String description, BooleanSupplier condition) {
+    public void waitUntil(String description, BooleanSupplier condition) {
         try {
             simulation.runUntil(description, TIMEOUT, condition);
         } catch (AssertionError e) {
@@ -281,7 +282,7 @@ final class RaftCluster {
         }
     }
 
-    void runFor(long millis) {
+    public void runFor(long millis) {
         simulation.runFor(Duration.ofMillis(millis));
     }
 
@@ -290,7 +291,7 @@ final class RaftCluster {
         return proposeNamed(groupId, address, "command " + nextCommandNumber++, paddingBytes);
     }
 
-    CompletableFuture<Long> proposeNamed(long groupId, String address, String name, int paddingBytes) {
+    public CompletableFuture<Long> proposeNamed(long groupId, String address, String name, int paddingBytes) {
         ByteString command = ByteString.copyFromUtf8(name + "\n").concat(ByteString.copyFrom(new byte[paddingBytes]));
         return findMachine(groupId, address)
                 .group
@@ -306,7 +307,7 @@ final class RaftCluster {
     }
 
     /** Writes until {@code commandCount} commands are acknowledged. */
-    void writeCommands(long groupId, int commandCount) {
+    public void writeCommands(long groupId, int commandCount) {
         int remainingCount = commandCount;
         for (int attempt = 0; remainingCount > 0; attempt++) {
             assertThat(attempt).as("attempts to write").isLessThan(commandCount + 100);
@@ -319,7 +320,7 @@ final class RaftCluster {
     }
 
     /** Returns null if {@code future} succeeds. */
-    RpcStatus awaitStatus(CompletableFuture<?> future) {
+    public RpcStatus awaitStatus(CompletableFuture<?> future) {
         waitUntil("a call completes", future::isDone);
         return future.isCompletedExceptionally()
                 ? RpcException.fromFailure(future.exceptionNow()).getStatus()
@@ -327,7 +328,7 @@ final class RaftCluster {
     }
 
     /** Retries until the leader accepts the change. */
-    void changeMembership(long groupId, Action action, Replica replica) {
+    public void changeMembership(long groupId, Action action, Replica replica) {
         for (int attempt = 0; attempt < 300; attempt++) {
             RaftGroup leader = findMachine(groupId, awaitLeader(groupId)).group;
             if (awaitStatus(leader.changeMembership(
@@ -340,7 +341,7 @@ final class RaftCluster {
         throw new AssertionError(action + " was never accepted" + describeReplicas());
     }
 
-    void moveLeadership(long groupId, String address) {
+    public void moveLeadership(long groupId, String address) {
         changeMembership(groupId, Action.TRANSFER_LEADERSHIP, findMember(groupId, address));
         waitUntil(address + " leads", () -> address.equals(findLeader(groupId)));
     }
@@ -378,7 +379,7 @@ final class RaftCluster {
     }
 
     /** Waits until all members serve one history, and checks it against the acknowledged and the refused commands. */
-    List<String> awaitConvergence(long groupId) {
+    public List<String> awaitConvergence(long groupId) {
         waitUntil("the members of group " + groupId + " agree", () -> isConverged(groupId));
         HistoryMachine leader = findMachine(groupId, findLeader(groupId));
         List<String> history = leader.listCommands();

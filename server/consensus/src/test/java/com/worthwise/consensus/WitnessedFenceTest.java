@@ -7,6 +7,7 @@ import static com.worthwise.consensus.RaftCluster.D;
 import static com.worthwise.consensus.RaftCluster.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.message.FenceRequest;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.replica.ConsensusMethods;

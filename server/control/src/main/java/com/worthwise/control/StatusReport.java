@@ -1,6 +1,6 @@
 package com.worthwise.control;
 
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.control.node.NodeRegistry;
 import com.worthwise.control.node.TrackedNode;
 import com.worthwise.control.operation.OperationManager;

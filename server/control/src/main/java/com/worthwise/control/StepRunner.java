@@ -1,7 +1,7 @@
 package com.worthwise.control;
 
 import com.google.protobuf.Empty;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.control.operation.OperationManager;
 import com.worthwise.control.partition.PartitionTracker;
 import com.worthwise.control.partition.ShardChanges;

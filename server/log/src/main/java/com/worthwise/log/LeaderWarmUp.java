@@ -1,7 +1,7 @@
 package com.worthwise.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.PreparedWrite;

@@ -2,8 +2,8 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.LocalReplicas;
-import com.worthwise.consensus.RaftHost;
 import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;

@@ -1,6 +1,6 @@
 package com.worthwise.log;
 
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.routing.ErasureTarget;
 import com.worthwise.runtime.EventLoop;

@@ -4,7 +4,7 @@ import static com.worthwise.log.Operations.PARTITION_ID;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;

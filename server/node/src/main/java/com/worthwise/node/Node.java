@@ -1,7 +1,7 @@
 package com.worthwise.node;
 
 import com.worthwise.backup.BackupService;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.gateway.GatewayService;

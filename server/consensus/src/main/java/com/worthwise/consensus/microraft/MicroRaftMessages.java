@@ -3,7 +3,7 @@ package com.worthwise.consensus.microraft;
 import static com.worthwise.consensus.microraft.MicroRaftModels.FACTORY;
 
 import com.worthwise.consensus.message.RaftEnvelope;
-import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.wal.Positions;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;

@@ -7,6 +7,7 @@ import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.consensus.wal.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -4,6 +4,7 @@ import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.SnapshotManifest;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.protocol.message.Replica;
 import java.util.ArrayList;
 import java.util.Collection;

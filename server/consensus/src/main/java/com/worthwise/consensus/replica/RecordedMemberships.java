@@ -1,6 +1,7 @@
 package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.message.MembershipRecord;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.protocol.message.GroupMembership;
 import java.util.List;
 import java.util.Map;

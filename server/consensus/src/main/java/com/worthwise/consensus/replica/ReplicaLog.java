@@ -4,6 +4,7 @@ import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.consensus.wal.SalvagedLog;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import java.util.ArrayDeque;

@@ -2,6 +2,7 @@ package com.worthwise.consensus.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.StopSeal;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import java.util.HashSet;

@@ -3,8 +3,8 @@ package com.worthwise.consensus.restart;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.replica.Memberships;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.wal.Positions;
 import java.util.List;
 import java.util.stream.Stream;
 

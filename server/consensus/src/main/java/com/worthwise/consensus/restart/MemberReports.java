@@ -7,7 +7,7 @@ import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.WitnessedFence;
 import com.worthwise.consensus.replica.Fences;
 import com.worthwise.consensus.replica.Memberships;
-import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.wal.Positions;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

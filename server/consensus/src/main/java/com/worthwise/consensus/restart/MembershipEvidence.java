@@ -4,8 +4,8 @@ import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.replica.Memberships;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.wal.Positions;
 import java.util.List;
 import java.util.Set;
 

@@ -4,7 +4,6 @@ import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
-import com.worthwise.consensus.replica.Positions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,6 @@
 package com.worthwise.consensus.wal;
 
 import com.worthwise.consensus.message.LogPosition;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;

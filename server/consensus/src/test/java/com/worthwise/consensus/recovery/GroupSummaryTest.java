@@ -6,7 +6,7 @@ import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummary;
-import com.worthwise.consensus.replica.Positions;
+import com.worthwise.consensus.wal.Positions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;

@@ -2,7 +2,7 @@ package com.worthwise.control.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.control.node.NodeRegistry;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.control.state.LeaderContext;

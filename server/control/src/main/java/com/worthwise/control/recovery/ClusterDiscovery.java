@@ -3,7 +3,7 @@ package com.worthwise.control.recovery;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.LocalReplicas;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.message.NodeRecord;

@@ -1,7 +1,7 @@
 package com.worthwise.control.recovery;
 
 import com.google.protobuf.Empty;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.recovery.LossReport;
 import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.protocol.ControlMethods;

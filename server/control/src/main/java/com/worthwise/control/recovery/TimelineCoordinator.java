@@ -2,7 +2,7 @@ package com.worthwise.control.recovery;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import com.worthwise.consensus.RaftHost;
+import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.replica.RecoveryAuthority;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.RandomIds;

@@ -1,6 +1,7 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
@@ -9,6 +10,8 @@ import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.microraft.Replication;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.state.DamagedState;
+import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
@@ -17,7 +20,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the requests of a {@link CatchUp} or a {@link RepairSource}. Called on the replica's event loop. */
+/** Answers the requests of a {@link CatchUp} or a {@code RepairSource}. Called on the replica's event loop. */
 final class CopySource {
     private CopySource() {}
 

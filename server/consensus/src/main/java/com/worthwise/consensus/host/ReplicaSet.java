@@ -1,6 +1,10 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.QuarantinedReplica;
 import com.worthwise.consensus.message.RecoveryStep;
@@ -12,6 +16,10 @@ import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaLog;
+import com.worthwise.consensus.state.DamagedState;
+import com.worthwise.consensus.state.Quarantine;
+import com.worthwise.consensus.state.ReplicaFiles;
+import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.Replica;

@@ -1,6 +1,11 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.Membership;
+import com.worthwise.consensus.RaftGroup;
+import com.worthwise.consensus.RepairSource;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.ControllerSeal;
 import com.worthwise.consensus.message.DiskStatus;
@@ -27,9 +32,14 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
+import com.worthwise.consensus.state.Checkpointer;
+import com.worthwise.consensus.state.DamagedState;
+import com.worthwise.consensus.state.ReplicaFiles;
+import com.worthwise.consensus.state.ReplicaScrubber;
+import com.worthwise.consensus.state.ReplicaState;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;

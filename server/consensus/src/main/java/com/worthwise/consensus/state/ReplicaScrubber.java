@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.consensus.replica.ReplicaContext;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Schedules the scrub passes of one replica. A small database is cheap to read, so the interval grows with the size, up
  * to {@code raft.scrub_interval}. Confined to the replica's event loop.
  */
-final class ReplicaScrubber {
+public final class ReplicaScrubber {
     private static final long MIN_INTERVAL_MILLIS = 10_000;
     /** The mean read rate of a replica whose interval is between the two bounds. */
     private static final long MEAN_BYTES_PER_MILLISECOND = 16;
@@ -33,7 +33,7 @@ final class ReplicaScrubber {
     private boolean running;
     private boolean requested;
 
-    ReplicaScrubber(ReplicaContext context, ReplicaState state, List<Table> tables) {
+    public ReplicaScrubber(ReplicaContext context, ReplicaState state, List<Table> tables) {
         this.context = context;
         this.state = state;
         this.tables = Stream.concat(Stream.of(RowFormat.FORMAT_TABLE), tables.stream())
@@ -49,11 +49,11 @@ final class ReplicaScrubber {
     }
 
     /** Makes a pass due, because a member of the group has found damage. */
-    void requestPass() {
+    public void requestPass() {
         requested |= !running;
     }
 
-    void startPassIfDue() {
+    public void startPassIfDue() {
         long nowMillis = context.getNowMillis();
         if (running || (!requested && nowMillis < nextCheckMillis)) {
             return;

@@ -1,5 +1,7 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
+import com.worthwise.consensus.RepairSource;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
@@ -12,6 +14,8 @@ import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.state.ReplicaFiles;
+import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskSpace;

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.Entry;
@@ -8,9 +8,10 @@ import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
+import com.worthwise.consensus.state.ReplicaState;
+import com.worthwise.consensus.wal.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

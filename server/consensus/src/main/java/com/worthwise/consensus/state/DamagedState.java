@@ -1,6 +1,8 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * A corrupt database that is kept, read-only, until its replacement is complete and durable. Its intact rows can be the
  * last copies, so it serves state copies and repairs, those of its own replacement too. Thread-safe. Methods block.
  */
-final class DamagedState {
+public final class DamagedState {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamagedState.class);
 
     private final StateMachineFactory<?> factory;
@@ -28,9 +30,9 @@ final class DamagedState {
     /** The read error that prevented opening the database, whose rows can therefore still be intact. */
     private volatile @Nullable DiskException readError;
 
-    final List<StateMachine.Split> splits;
+    public final List<StateMachine.Split> splits;
 
-    DamagedState(Disk disk, long groupId, StateMachineFactory<?> factory) {
+    public DamagedState(Disk disk, long groupId, StateMachineFactory<?> factory) {
         this.factory = factory;
         path = ReplicaFiles.getDamagedPath(groupId);
         database = openDatabase(disk, path, ReplicaState.listTables(factory));
@@ -38,7 +40,7 @@ final class DamagedState {
     }
 
     /** Answers a request of a state copy, or throws UNAVAILABLE. */
-    ByteString readCopyBatch(ByteString request) {
+    public ByteString readCopyBatch(ByteString request) {
         if (database == null) {
             throw new RpcException(RpcStatus.UNAVAILABLE, "the damaged database " + path + " cannot be opened");
         }
@@ -49,8 +51,8 @@ final class DamagedState {
         }
     }
 
-    /** Answers a query of a {@link RepairSource}, or throws UNAVAILABLE. The result is empty if nothing is readable. */
-    Optional<ByteString> readRepairRows(ByteString query) {
+    /** Answers a query of a {@code RepairSource}, or throws UNAVAILABLE. The result is empty if nothing is readable. */
+    public Optional<ByteString> readRepairRows(ByteString query) {
         DiskException failure = readError;
         if (failure != null) {
             throw createUnavailableException(failure);
@@ -62,7 +64,7 @@ final class DamagedState {
         }
     }
 
-    void close() {
+    public void close() {
         if (database != null) {
             database.close();
         }

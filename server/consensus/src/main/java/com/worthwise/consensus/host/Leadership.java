@@ -1,6 +1,7 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.Fence;
 import com.worthwise.consensus.message.Member;

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
@@ -10,26 +10,26 @@ import com.worthwise.runtime.disk.DiskException;
  * Flushes a replica's database in the background and then stores a snapshot in the WAL, which bounds both the WAL and the
  * time to restart. Confined to the replica's event loop.
  */
-final class Checkpointer {
+public final class Checkpointer {
     private static final long MAX_REPLAY_ENTRY_COUNT = 100_000;
 
     private final ReplicaContext context;
     private final ReplicaState state;
     private boolean flushing;
 
-    Checkpointer(ReplicaContext context, ReplicaState state) {
+    public Checkpointer(ReplicaContext context, ReplicaState state) {
         this.context = context;
         this.state = state;
     }
 
-    boolean isDue() {
+    public boolean isDue() {
         long replayCount =
                 context.getContent().getSnapshotIndex() - context.log().getStoredSnapshotIndex();
         return !flushing && (context.log().needsCheckpoint() || replayCount > MAX_REPLAY_ENTRY_COUNT);
     }
 
     /** Continues from the database's own copy of the last checkpoint, if a damaged WAL ends before that. */
-    void restoreCheckpoint() {
+    public void restoreCheckpoint() {
         WalRecord checkpoint = state.readCheckpoint(context.groupId());
         SnapshotManifest snapshot = checkpoint.getSnapshot();
         if (!context.getContent().coversPosition(snapshot.getPosition()) && state.coversSnapshot(snapshot)) {
@@ -39,7 +39,7 @@ final class Checkpointer {
     }
 
     /** Runs {@code continuation} on the event loop once {@code snapshot} is durable. */
-    void takeCheckpoint(SnapshotManifest snapshot, Runnable continuation) {
+    public void takeCheckpoint(SnapshotManifest snapshot, Runnable continuation) {
         flushing = true;
         state.storeCheckpoint(
                 context.groupId(),

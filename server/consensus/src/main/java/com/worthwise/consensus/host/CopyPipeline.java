@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.FetchStateRequest;

@@ -1,7 +1,9 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
@@ -22,24 +24,24 @@ import java.util.TreeMap;
  * A state machine with its database, and whether a copy has left it inconsistent. The marker of a copy is a row of the
  * same database, so no crash and no backup separates it from the copied rows. Confined to the replica's event loop.
  */
-final class ReplicaState {
+public final class ReplicaState {
     private static final Table HOST_TABLE = new Table("raft_host", Table.Layout.SMALL_VALUES);
     private static final byte[] COPYING_KEY = "copying".getBytes(StandardCharsets.UTF_8);
 
-    final Database database;
-    final StateMachine machine;
+    public final Database database;
+    public final StateMachine machine;
     private boolean copying;
     private long copiedBatchCount;
     private boolean awaitingCopy;
 
-    ReplicaState(Database database, StateMachine machine) {
+    public ReplicaState(Database database, StateMachine machine) {
         this.database = database;
         this.machine = machine;
         this.copying = database.getValue(HOST_TABLE, COPYING_KEY) != null;
     }
 
     /** Returns the tables of {@code factory} and the host's own. */
-    static List<Table> listTables(StateMachineFactory<?> factory) {
+    public static List<Table> listTables(StateMachineFactory<?> factory) {
         List<Table> tables = new ArrayList<>(factory.getTables());
         tables.add(HOST_TABLE);
         return tables;
@@ -49,7 +51,7 @@ final class ReplicaState {
      * Makes a copy of a member's {@code database} this replica's own, by deleting the checkpoint of the member's log. Throws
      * CORRUPT if the member was itself copying.
      */
-    static void adoptDatabase(Database database, long groupId) {
+    public static void adoptDatabase(Database database, long groupId) {
         if (database.getValue(HOST_TABLE, COPYING_KEY) != null) {
             throw new DiskException(
                     DiskException.Kind.CORRUPT, "the copied state of group " + groupId + " is incomplete", null);
@@ -60,16 +62,16 @@ final class ReplicaState {
         database.flush();
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return !copying && machine.getAppliedIndex() == 0;
     }
 
     /** Returns true if the state is consistent and its applied index is at least {@code stateIndex}. */
-    boolean hasApplied(long stateIndex) {
+    public boolean hasApplied(long stateIndex) {
         return !copying && machine.getAppliedIndex() >= stateIndex;
     }
 
-    boolean coversSnapshot(SnapshotManifest snapshot) {
+    public boolean coversSnapshot(SnapshotManifest snapshot) {
         return hasApplied(snapshot.getStateIndex());
     }
 
@@ -77,7 +79,7 @@ final class ReplicaState {
      * Returns the commands of {@code content}, by index, that follow its snapshot and that a consistent state has not applied, except
      * those of an interrupted recovery.
      */
-    NavigableMap<Long, ByteString> listUnappliedCommands(LogContent content) {
+    public NavigableMap<Long, ByteString> listUnappliedCommands(LogContent content) {
         NavigableMap<Long, ByteString> commands = new TreeMap<>();
         for (Entry entry : listUnappliedEntries(content)) {
             if (entry.hasCommand() && !isFromInterruptedRecovery(entry, content)) {
@@ -88,7 +90,7 @@ final class ReplicaState {
     }
 
     /** Returns the index of the first unapplied entry of a forced recovery whose snapshot {@code content} lacks. */
-    Optional<Long> findInterruptedRecoveryIndex(LogContent content) {
+    public Optional<Long> findInterruptedRecoveryIndex(LogContent content) {
         return listUnappliedEntries(content).stream()
                 .filter(entry -> isFromInterruptedRecovery(entry, content))
                 .map(Entry::getIndex)
@@ -104,20 +106,20 @@ final class ReplicaState {
     }
 
     /** Returns true while the replica can apply no entry, because it has to copy state first. */
-    boolean isAwaitingCopy() {
+    public boolean isAwaitingCopy() {
         return awaitingCopy;
     }
 
-    void setAwaitingCopy(boolean newAwaitingCopy) {
+    public void setAwaitingCopy(boolean newAwaitingCopy) {
         awaitingCopy = newAwaitingCopy;
     }
 
     /** Returns a number that changes whenever the state may have been inconsistent. */
-    long getCopiedBatchCount() {
+    public long getCopiedBatchCount() {
         return copiedBatchCount;
     }
 
-    void applyCopyBatch(ByteString batch) {
+    public void applyCopyBatch(ByteString batch) {
         copiedBatchCount++;
         if (!copying) {
             storeCopying(true);
@@ -132,7 +134,7 @@ final class ReplicaState {
         storeCheckpoint(database, groupId, checkpoint);
     }
 
-    static void storeCheckpoint(Database database, long groupId, WalRecord checkpoint) {
+    public static void storeCheckpoint(Database database, long groupId, WalRecord checkpoint) {
         WriteBatch batch = new WriteBatch();
         batch.put(HOST_TABLE, createCheckpointKey(groupId), checkpoint.toByteArray());
         database.write(batch);

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.RecoveryStep;
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * The record and the database directory of each replica. A replica exists once its record is written. A database
  * without a record is kept, because its record can have been corrupted. Thread-safe.
  */
-final class ReplicaFiles {
+public final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
     private static final String RECORD_DIRECTORY = "raft/replicas";
     private static final String DATABASE_DIRECTORY = "raft/state";
@@ -35,16 +35,16 @@ final class ReplicaFiles {
             List.of(DATABASE_DIRECTORY, DAMAGED_DIRECTORY, FIRST_STATE_DIRECTORY);
     private static final String TRASH_NAME = "deleted";
     /** Where a split prepares the database of its child. */
-    static final String STAGING_PATH = DATABASE_DIRECTORY + "/staging";
+    public static final String STAGING_PATH = DATABASE_DIRECTORY + "/staging";
 
-    final Quarantine quarantine;
+    public final Quarantine quarantine;
     private final Disk disk;
     private final NavigableMap<Long, ReplicaRecord> recordsByGroupId = new ConcurrentSkipListMap<>();
     private final Set<Long> unrecordedGroupIds = new ConcurrentSkipListSet<>();
     private final Set<Long> firstStateGroupIds = ConcurrentHashMap.newKeySet();
 
     /** Reads the intact records, and deletes the databases that a crash left of deleted replicas. */
-    ReplicaFiles(Disk disk, ConsensusMetrics metrics) {
+    public ReplicaFiles(Disk disk, ConsensusMetrics metrics) {
         this.disk = disk;
         for (long groupId : listGroupIds(RECORD_DIRECTORY)) {
             ReplicaRecord record = readIntactRecord(getRecordPath(groupId), groupId, metrics);
@@ -84,7 +84,7 @@ final class ReplicaFiles {
         firstStateGroupIds.addAll(listGroupIds(FIRST_STATE_DIRECTORY));
     }
 
-    static String getDatabasePath(long groupId) {
+    public static String getDatabasePath(long groupId) {
         return DATABASE_DIRECTORY + "/" + Long.toUnsignedString(groupId);
     }
 
@@ -92,19 +92,18 @@ final class ReplicaFiles {
         return DAMAGED_DIRECTORY + "/" + Long.toUnsignedString(groupId);
     }
 
-    List<Long> listLiveGroupIds() {
+    public List<Long> listLiveGroupIds() {
         return recordsByGroupId.entrySet().stream()
                 .filter(entry -> entry.getValue().getState() == ReplicaRecord.State.LIVE)
                 .map(entry -> entry.getKey())
                 .toList();
     }
 
-    @Nullable
-    ReplicaRecord findRecord(long groupId) {
+    public @Nullable ReplicaRecord findRecord(long groupId) {
         return recordsByGroupId.get(groupId);
     }
 
-    void writeRecord(long groupId, ReplicaRecord record) {
+    public void writeRecord(long groupId, ReplicaRecord record) {
         // Without its record, a replica cannot find its entries in the WAL. The spare goes first, so it is never older.
         disk.writeRecord(getSparePath(groupId), record.toByteArray());
         disk.writeRecord(getRecordPath(groupId), record.toByteArray());
@@ -113,7 +112,7 @@ final class ReplicaFiles {
     }
 
     /** Gives a closed replica the new group ID of the pending recovery of {@code renamed}. Writing that record commits the change. */
-    void renameReplica(ReplicaRecord renamed) {
+    public void renameReplica(ReplicaRecord renamed) {
         deleteFirstState(renamed.getPendingRecovery().getGroupId());
         writeRecord(renamed.getPendingRecovery().getNewGroupId(), renamed);
         finishRename(renamed);
@@ -138,12 +137,12 @@ final class ReplicaFiles {
                         .build());
     }
 
-    List<Long> listUnrecordedGroupIds() {
+    public List<Long> listUnrecordedGroupIds() {
         return List.copyOf(unrecordedGroupIds);
     }
 
     /** Moves every database of the group into the quarantine directory {@code name}. None may be open. */
-    void moveDatabasesToQuarantine(long groupId, String name) {
+    public void moveDatabasesToQuarantine(long groupId, String name) {
         for (String parent : DATABASE_PARENTS) {
             if (listGroupIds(parent).contains(groupId)) {
                 disk.renamePath(
@@ -155,7 +154,7 @@ final class ReplicaFiles {
     }
 
     /** Reverses {@link #moveDatabasesToQuarantine}, for a group without a database. */
-    void moveDatabasesFromQuarantine(long groupId, String name) {
+    public void moveDatabasesFromQuarantine(long groupId, String name) {
         for (String parent : DATABASE_PARENTS) {
             if (disk.listDirectory(Quarantine.getPath(name)).contains(getFileName(parent))) {
                 disk.renamePath(
@@ -171,7 +170,7 @@ final class ReplicaFiles {
     }
 
     /** Deletes every database of the group. None may be open. */
-    void deleteAllDatabases(long groupId) {
+    public void deleteAllDatabases(long groupId) {
         deleteDatabase(groupId);
         deleteDamagedDatabase(groupId);
         deleteFirstState(groupId);
@@ -182,7 +181,7 @@ final class ReplicaFiles {
     }
 
     /** Returns the paths of the databases that are kept without being open: damaged ones, and those without a record. */
-    List<String> listRetainedPaths() {
+    public List<String> listRetainedPaths() {
         return Stream.concat(
                         listGroupIds(DAMAGED_DIRECTORY).stream().map(ReplicaFiles::getDamagedPath),
                         listGroupIds(DATABASE_DIRECTORY).stream()
@@ -191,7 +190,7 @@ final class ReplicaFiles {
                 .toList();
     }
 
-    boolean hasDamagedDatabase(long groupId) {
+    public boolean hasDamagedDatabase(long groupId) {
         return listGroupIds(DAMAGED_DIRECTORY).contains(groupId);
     }
 
@@ -199,7 +198,7 @@ final class ReplicaFiles {
      * Moves the group's closed database, if it has one, to {@link #getDamagedPath}. If that path is taken, the database
      * is the unfinished replacement of the one there, and is deleted.
      */
-    void markDatabaseDamaged(long groupId) {
+    public void markDatabaseDamaged(long groupId) {
         if (hasDamagedDatabase(groupId)) {
             deleteDatabase(groupId);
         } else if (listGroupIds(DATABASE_DIRECTORY).contains(groupId)) {
@@ -207,36 +206,36 @@ final class ReplicaFiles {
         }
     }
 
-    void deleteDamagedDatabase(long groupId) {
+    public void deleteDamagedDatabase(long groupId) {
         deleteDirectory(DAMAGED_DIRECTORY, groupId);
     }
 
-    List<String> listFirstStatePaths() {
+    public List<String> listFirstStatePaths() {
         return listGroupIds(FIRST_STATE_DIRECTORY).stream()
                 .map(ReplicaFiles::getFirstStatePath)
                 .toList();
     }
 
-    boolean hasFirstState(long groupId) {
+    public boolean hasFirstState(long groupId) {
         return firstStateGroupIds.contains(groupId);
     }
 
     /** Keeps the database at {@link #STAGING_PATH} for the group's existing replica. */
-    void keepStagedFirstState(long groupId) {
+    public void keepStagedFirstState(long groupId) {
         deleteFirstState(groupId);
         disk.renamePath(STAGING_PATH, getFirstStatePath(groupId));
         firstStateGroupIds.add(groupId);
     }
 
     /** Replaces the group's closed database by its first state, if that is still kept. */
-    void installFirstState(long groupId) {
+    public void installFirstState(long groupId) {
         if (firstStateGroupIds.remove(groupId)) {
             deleteDatabase(groupId);
             disk.renamePath(getFirstStatePath(groupId), getDatabasePath(groupId));
         }
     }
 
-    void deleteFirstState(long groupId) {
+    public void deleteFirstState(long groupId) {
         if (firstStateGroupIds.remove(groupId)) {
             deleteDirectory(FIRST_STATE_DIRECTORY, groupId);
         }

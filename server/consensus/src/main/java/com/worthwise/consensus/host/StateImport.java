@@ -1,6 +1,7 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.runtime.disk.Database;

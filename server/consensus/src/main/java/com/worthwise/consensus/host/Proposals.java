@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.replica.LogContent;

@@ -1,6 +1,9 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.Membership;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.DiskStatus;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.FenceRequest;
@@ -21,7 +24,6 @@ import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.restart.FenceOwner;
 import com.worthwise.consensus.restart.FenceWitness;
@@ -29,6 +31,9 @@ import com.worthwise.consensus.restart.LostEntryCheck;
 import com.worthwise.consensus.restart.MemberReports;
 import com.worthwise.consensus.restart.MemberSurvey;
 import com.worthwise.consensus.restart.RestartRule;
+import com.worthwise.consensus.state.Checkpointer;
+import com.worthwise.consensus.state.ReplicaState;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;

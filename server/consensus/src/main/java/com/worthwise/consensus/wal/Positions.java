@@ -1,4 +1,4 @@
-package com.worthwise.consensus.replica;
+package com.worthwise.consensus.wal;
 
 import com.worthwise.consensus.message.LogPosition;
 

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.TrustDisksResponse;

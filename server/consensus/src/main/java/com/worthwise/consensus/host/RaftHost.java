@@ -1,7 +1,10 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import com.worthwise.consensus.LocalReplicas;
+import com.worthwise.consensus.StateMachine;
+import com.worthwise.consensus.StateMachineFactory;
 import com.worthwise.consensus.message.ConfirmTermRequest;
 import com.worthwise.consensus.message.FenceRequest;
 import com.worthwise.consensus.message.FenceResponse;
@@ -29,6 +32,7 @@ import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.replica.ReplicaLog;
 import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.consensus.replica.SoleVoterGuard;
+import com.worthwise.consensus.state.ReplicaFiles;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.DatabaseSelector;

@@ -1,6 +1,7 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.RepairSource;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.ReadRowsRequest;
 import com.worthwise.consensus.message.ReadRowsResponse;

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.disk.DiskException;

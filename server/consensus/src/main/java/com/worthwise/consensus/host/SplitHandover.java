@@ -1,11 +1,13 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.consensus.ReplicaStatus;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.PendingChild;
 import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
-import com.worthwise.consensus.replica.Positions;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.consensus.wal.Positions;
 import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

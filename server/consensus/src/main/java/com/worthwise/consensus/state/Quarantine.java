@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.state;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.message.QuarantinedReplica;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>A replica's directory gets its {@code log} and {@code record} first. The replica record that names the directory then
  * commits the quarantine, and the databases follow. A start discards an uncommitted quarantine and finishes a committed one.
  */
-final class Quarantine {
+public final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
     private static final String DIRECTORY = "raft/quarantine";
     private static final String TRASH_PATH = DIRECTORY + "/deleted";
@@ -45,7 +45,7 @@ final class Quarantine {
         }
     }
 
-    static String formatName(long groupId, long logId) {
+    public static String formatName(long groupId, long logId) {
         return Long.toUnsignedString(groupId) + "-" + HexFormat.of().toHexDigits(logId);
     }
 
@@ -53,12 +53,12 @@ final class Quarantine {
         return DIRECTORY + "/" + name;
     }
 
-    List<QuarantinedReplica> listReplicas() {
+    public List<QuarantinedReplica> listReplicas() {
         return List.copyOf(replicasByName.values());
     }
 
     /** Throws REJECTED for an unknown {@code name}, so an operator's input never becomes a path. */
-    QuarantinedReplica getReplica(String name) {
+    public QuarantinedReplica getReplica(String name) {
         QuarantinedReplica replica = replicasByName.get(name);
         if (replica == null) {
             throw new RpcException(
@@ -69,7 +69,7 @@ final class Quarantine {
     }
 
     /** Durably stores everything but the databases. */
-    void storeReplica(QuarantinedReplica replica, List<WalRecord> logRecords) {
+    public void storeReplica(QuarantinedReplica replica, List<WalRecord> logRecords) {
         String path = getPath(replica.getName());
         LogFile.writeRecords(disk, path + "/log", replica.getRecord().getLogId(), logRecords);
         disk.writeRecord(path + "/record", replica.toByteArray());
@@ -77,7 +77,7 @@ final class Quarantine {
     }
 
     /** Throws REJECTED if the log is unknown or unreadable. */
-    List<WalRecord> readLog(QuarantinedReplica replica) {
+    public List<WalRecord> readLog(QuarantinedReplica replica) {
         String path = getPath(replica.getName());
         if (!replica.hasRecord()) {
             throw new RpcException(
@@ -91,14 +91,14 @@ final class Quarantine {
     }
 
     /** Deletes the directory {@code name} if a crash has left it without a database. */
-    void deleteIfUnused(String name) {
+    public void deleteIfUnused(String name) {
         if (replicasByName.containsKey(name)
                 && Set.of("log", "log.tmp", "record", "record.tmp").containsAll(disk.listDirectory(getPath(name)))) {
             deleteReplica(name);
         }
     }
 
-    void deleteReplica(String name) {
+    public void deleteReplica(String name) {
         disk.renamePath(getPath(getReplica(name).getName()), TRASH_PATH);
         disk.deletePath(TRASH_PATH);
         replicasByName.remove(name);

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.MembershipRecord;

@@ -1,4 +1,4 @@
-package com.worthwise.consensus;
+package com.worthwise.consensus.host;
 
 import static com.worthwise.consensus.RaftCluster.A;
 import static com.worthwise.consensus.RaftCluster.D;
@@ -7,6 +7,8 @@ import static com.worthwise.consensus.RaftCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.worthwise.consensus.RaftCluster;
+import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.runtime.disk.CheckpointSource;
