@@ -2,9 +2,9 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
-import com.worthwise.log.state.VersionMap;
 import com.worthwise.log.state.VersionMapLoader;
-import com.worthwise.log.state.WorkspaceBudget;
+import com.worthwise.log.versionmap.VersionMap;
+import com.worthwise.log.versionmap.WorkspaceBudget;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;

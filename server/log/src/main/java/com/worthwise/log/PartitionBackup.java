@@ -1,15 +1,15 @@
 package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.copy.BackupDocuments;
+import com.worthwise.log.copy.BackupSnapshot;
+import com.worthwise.log.copy.RestoreSteps;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.repair.TextRepair;
-import com.worthwise.log.state.AppliedState;
-import com.worthwise.log.state.BackupDocuments;
-import com.worthwise.log.state.BackupSnapshot;
-import com.worthwise.log.state.DamagedTextException;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.AppliedState;
+import com.worthwise.log.rows.DamagedTextException;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.RestoreSteps;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;

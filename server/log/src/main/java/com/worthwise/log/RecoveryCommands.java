@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PartitionDescription;
 import com.worthwise.log.message.SurvivingPartitions;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PartitionEpochs;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.CheckVersionsRequest;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.erasure.OrphanEraser;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;

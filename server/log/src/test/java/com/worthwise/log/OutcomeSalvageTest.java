@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.KeyRanges;

@@ -4,9 +4,9 @@ import static com.worthwise.log.Operations.WORKSPACES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.log.state.CopyPlan;
-import com.worthwise.log.state.ListingQueries;
-import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.copy.CopyPlan;
+import com.worthwise.log.query.ListingQueries;
+import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;

@@ -2,7 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.Changes;
+import com.worthwise.log.rows.Changes;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.PatchDocument;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.CopyBatch;
-import com.worthwise.log.state.PartitionQueries;
+import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.DocumentText;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.log.message.LogCommand;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;

@@ -7,7 +7,7 @@ import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.bucket.ObjectPipeline;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.log.message.CopyBatch;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;

@@ -1,10 +1,10 @@
 package com.worthwise.backup.job;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.BackupDocuments;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.disk.Database;

@@ -6,7 +6,7 @@ import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.job.FencedWrites;
 import com.worthwise.backup.task.Tasks;
-import com.worthwise.log.state.RestoreSteps;
+import com.worthwise.log.copy.RestoreSteps;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.BackupJob;

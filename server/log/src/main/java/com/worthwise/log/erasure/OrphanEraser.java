@@ -2,8 +2,8 @@ package com.worthwise.log.erasure;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
-import com.worthwise.log.state.LogTables;
-import com.worthwise.log.state.PartitionReader;
+import com.worthwise.log.rows.LogTables;
+import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TextDeltas;
 import com.worthwise.runtime.disk.Database;

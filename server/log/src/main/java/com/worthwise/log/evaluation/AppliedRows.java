@@ -1,8 +1,8 @@
 package com.worthwise.log.evaluation;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.rows.StoredText;
 import com.worthwise.log.state.PartitionState;
-import com.worthwise.log.state.StoredText;
 import com.worthwise.protocol.Keys;
 
 /** Reads the rows that a replica has applied. It can block on the disk. */

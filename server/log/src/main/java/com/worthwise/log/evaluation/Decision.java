@@ -3,7 +3,7 @@ package com.worthwise.log.evaluation;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.StoredText;
+import com.worthwise.log.rows.StoredText;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;

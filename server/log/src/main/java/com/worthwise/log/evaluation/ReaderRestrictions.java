@@ -2,8 +2,8 @@ package com.worthwise.log.evaluation;
 
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.SourceOrder;
-import com.worthwise.log.state.SourceOrder.Field;
+import com.worthwise.log.rows.SourceOrder;
+import com.worthwise.log.rows.SourceOrder.Field;
 import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;

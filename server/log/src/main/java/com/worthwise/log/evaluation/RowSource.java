@@ -2,7 +2,7 @@ package com.worthwise.log.evaluation;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
-import com.worthwise.log.state.StoredText;
+import com.worthwise.log.rows.StoredText;
 
 /** The rows as they are before a {@link WriteTransaction}. */
 public interface RowSource {

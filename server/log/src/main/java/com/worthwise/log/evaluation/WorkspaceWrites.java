@@ -2,8 +2,8 @@ package com.worthwise.log.evaluation;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.Changes;
-import com.worthwise.log.state.WorkspaceDeletions;
+import com.worthwise.log.rows.Changes;
+import com.worthwise.log.rows.WorkspaceDeletions;
 import com.worthwise.protocol.message.DeleteWorkspace;
 import com.worthwise.protocol.message.PutWorkspace;
 import com.worthwise.protocol.message.WriteOperation;

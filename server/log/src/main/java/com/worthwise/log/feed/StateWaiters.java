@@ -1,6 +1,6 @@
 package com.worthwise.log.feed;
 
-import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.rows.AppliedState;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;

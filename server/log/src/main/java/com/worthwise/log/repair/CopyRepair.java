@@ -2,14 +2,14 @@ package com.worthwise.log.repair;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RepairSource;
+import com.worthwise.log.copy.CopyReader;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairRows;
 import com.worthwise.log.message.WorkspaceRow;
-import com.worthwise.log.state.CopyReader;
-import com.worthwise.log.state.LogTables;
-import com.worthwise.log.state.LostSources;
-import com.worthwise.log.state.StoredText;
+import com.worthwise.log.rows.LogTables;
+import com.worthwise.log.rows.LostSources;
+import com.worthwise.log.rows.StoredText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.EventLoop;
 import java.util.List;

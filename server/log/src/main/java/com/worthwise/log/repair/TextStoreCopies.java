@@ -5,7 +5,7 @@ import com.worthwise.consensus.RepairSource;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.RepairRows;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetStoredDocumentRequest;

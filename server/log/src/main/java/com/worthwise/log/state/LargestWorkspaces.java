@@ -2,6 +2,8 @@ package com.worthwise.log.state;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.query.ListingQueries;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.TenantMethods;

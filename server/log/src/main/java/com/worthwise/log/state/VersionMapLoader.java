@@ -3,6 +3,8 @@ package com.worthwise.log.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.rows.LogTables;
+import com.worthwise.log.versionmap.VersionMap;
 import com.worthwise.runtime.disk.DatabaseReader;
 
 /** Fills the {@link VersionMap} of a replica from its rows if it is not stored, in steps, while it serves. For one thread at a time. */

@@ -1,5 +1,7 @@
 package com.worthwise.log.state;
 
+import com.worthwise.log.versionmap.StoredVersions;
+import com.worthwise.log.versionmap.VersionMap;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.WriteBatch;
 

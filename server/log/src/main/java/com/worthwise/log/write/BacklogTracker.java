@@ -2,7 +2,7 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.BacklogSummary;
-import com.worthwise.log.state.AppliedState;
+import com.worthwise.log.rows.AppliedState;
 import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;

@@ -6,7 +6,7 @@ import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.WriteOutcomes;
-import com.worthwise.log.state.LogTables;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.WriteQueue.QueuedWrite;
 import com.worthwise.protocol.KeyRanges;

@@ -1,0 +1,113 @@
+package com.worthwise.log.copy;
+
+import com.worthwise.log.message.CopyBatch;
+import com.worthwise.log.message.CopyCursor;
+import com.worthwise.log.rows.AppliedState;
+import com.worthwise.log.rows.DamagedTextException;
+import com.worthwise.log.rows.PartitionReader;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PartitionEpochs;
+import com.worthwise.protocol.backup.BackupReplica;
+import com.worthwise.protocol.message.DataBlock;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.RestoreState;
+import com.worthwise.runtime.disk.Database;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The batches of a state copy, all from one snapshot, so that their end is a state that the partition had. */
+public final class BackupSnapshot implements BackupReplica.BlockReader {
+
+    private final Database.Snapshot snapshot;
+    private final PartitionDescriptor partition;
+    private final List<RestoreState.WorkspaceFence> fences;
+    private final long startVersion;
+    private final long endVersion;
+    private long afterVersion;
+
+    private BackupSnapshot(Database.Snapshot snapshot, long startVersion) {
+        this.snapshot = snapshot;
+        this.startVersion = startVersion;
+        afterVersion = startVersion;
+        PartitionReader reader = new PartitionReader(snapshot);
+        partition = reader.readPartition();
+        AppliedState applied = new AppliedState(reader.readPosition(), partition, StateCopy.isUnfinished(snapshot), 0);
+        applied.requireReadable();
+        fences = applied.position().getRestore().getFencesList();
+        endVersion = applied.getAppliedVersion();
+    }
+
+    /**
+     * Implements {@link BackupReplica#openExport}. A split's child continues the versions of its parent, and so its chain. A
+     * forced recovery can have discarded rows that the chain has.
+     */
+    public static Optional<BackupSnapshot> openSnapshot(Database database, @Nullable ObjectChain previous) {
+        Database.Snapshot snapshot = database.createSnapshot();
+        boolean usable = false;
+        try {
+            BackupSnapshot opened = new BackupSnapshot(snapshot, previous == null ? 0 : previous.getVersion());
+            usable = previous == null
+                    || (previous.getVersion() <= opened.endVersion
+                            && KeyRanges.containsRange(previous.getRange(), opened.partition.getRange())
+                            && previous.getRecoveryCount()
+                                    == PartitionEpochs.getRecoveryCount(opened.partition.getEpoch())
+                            && previous.getLostVersionsList().equals(opened.partition.getLostVersionsList()));
+            return usable ? Optional.of(opened) : Optional.empty();
+        } finally {
+            if (!usable) {
+                snapshot.close();
+            }
+        }
+    }
+
+    /** Throws {@link DamagedTextException} for an unreadable text, unless no member has it. */
+    @Override
+    public @Nullable DataBlock readBlock() {
+        if (afterVersion == endVersion) {
+            return null;
+        }
+        CopyBatch batch = CopyReader.readSnapshotBatch(
+                snapshot,
+                CopyCursor.newBuilder()
+                        .setAfterVersion(afterVersion)
+                        .setCompleteVersion(startVersion)
+                        .setThroughVersion(endVersion)
+                        .build());
+        for (CopyBatch.Document document : batch.getDocumentsList()) {
+            if (document.getIncomplete()
+                    && !new PartitionReader(snapshot)
+                            .isTextLost(document.getRow().getTextVersion())) {
+                throw new DamagedTextException(document.getKey());
+            }
+        }
+        DataBlock block = DataBlock.newBuilder()
+                .setAfterVersion(afterVersion)
+                .setThroughVersion(batch.getThroughVersion())
+                .setRows(batch.toBuilder()
+                        .clearPartition()
+                        .clearSourcePosition()
+                        .build()
+                        .toByteString())
+                .build();
+        afterVersion = batch.getThroughVersion();
+        return block;
+    }
+
+    @Override
+    public ObjectChain describeChain() {
+        return ObjectChain.newBuilder()
+                .setRange(partition.getRange())
+                .setVersion(endVersion)
+                .addAllLostVersions(partition.getLostVersionsList())
+                .addAllFences(fences)
+                .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+}
