@@ -49,7 +49,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.VersionStatus;
-import com.worthwise.routing.NodeTimeline;
+import com.worthwise.routing.node.NodeTimeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;

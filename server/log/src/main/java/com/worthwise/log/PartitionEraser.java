@@ -14,7 +14,7 @@ import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.PendingResults;

@@ -1,7 +1,7 @@
 package com.worthwise.log;
 
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.concurrent.CompletableFuture;

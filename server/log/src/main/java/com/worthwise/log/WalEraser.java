@@ -2,7 +2,7 @@ package com.worthwise.log;
 
 import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;

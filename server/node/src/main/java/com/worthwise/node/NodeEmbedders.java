@@ -10,7 +10,7 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.routing.ControllerLink;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.vector.VectorStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package com.worthwise.node;
 
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import java.util.concurrent.CompletableFuture;
 
 /** The files of running copies, which can hold what the replicas have erased. An erasure waits until they are released. */

@@ -1,7 +1,7 @@
 package com.worthwise.node;
 
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

@@ -66,7 +66,7 @@ public final class ControllerLink {
     }
 
     /** Returns true if a controller has ever answered the node that owns {@code disk}. */
-    static boolean hasSavedAddresses(Disk disk) {
+    public static boolean hasSavedAddresses(Disk disk) {
         try {
             return disk.readRecord(ADDRESSES_PATH).isPresent();
         } catch (DiskException _) {

@@ -48,7 +48,7 @@ public final class LogReachability implements ControllerLink.Participant {
                                 2 * members.stream().filter(this::isSilent).count() > members.size());
     }
 
-    List<String> listMemberAddresses() {
+    public List<String> listMemberAddresses() {
         return memberSource.get().stream()
                 .flatMap(List::stream)
                 .distinct()

@@ -24,7 +24,7 @@ public final class PartitionRoute {
     @Nullable
     CompletableFuture<PartitionDescriptor> runningRefresh;
 
-    PartitionRoute(long partitionId, ReplicaGroupClient client) {
+    public PartitionRoute(long partitionId, ReplicaGroupClient client) {
         this.partitionId = partitionId;
         this.client = client;
     }

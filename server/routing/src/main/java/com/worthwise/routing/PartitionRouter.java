@@ -107,12 +107,12 @@ public final class PartitionRouter implements ControllerLink.Participant {
         return owner != null && owner.getPartitionId() != partitionId;
     }
 
-    List<Long> listKnownPartitionIds() {
+    public List<Long> listKnownPartitionIds() {
         return List.copyOf(routesById.keySet());
     }
 
     /** Routes no key to {@code partitionIds}, which belong to another timeline, and restores the routes that they superseded. */
-    synchronized void setForeignPartitionIds(Set<Long> partitionIds) {
+    public synchronized void setForeignPartitionIds(Set<Long> partitionIds) {
         if (partitionIds.equals(foreignPartitionIds)) {
             return;
         }
@@ -130,7 +130,7 @@ public final class PartitionRouter implements ControllerLink.Participant {
     }
 
     /** Returns the ID, epoch and range of each cached partition whose epoch counts a forced recovery. */
-    synchronized List<PartitionLocation> listRecoveredPartitions() {
+    public synchronized List<PartitionLocation> listRecoveredPartitions() {
         return routesById.values().stream()
                 .filter(route -> PartitionEpochs.getRecoveryCount(route.rangeEpoch) > 0)
                 .map(route -> PartitionLocation.newBuilder()

@@ -32,7 +32,7 @@ public final class ReplicaGroupClient {
      * {@code onUnreachable} runs after each round of attempts in which no member answered. A request that must not
      * be applied twice is not sent to an address that {@code isSilent} accepts.
      */
-    ReplicaGroupClient(
+    public ReplicaGroupClient(
             NodeEnvironment environment,
             List<String> memberAddresses,
             Runnable onUnreachable,

@@ -30,7 +30,7 @@ import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;

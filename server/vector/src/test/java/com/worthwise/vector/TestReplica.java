@@ -12,7 +12,7 @@ import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.VerificationCounts;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Table;

@@ -10,7 +10,7 @@ import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.WitnessRecord;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.ObjectIndex;
 import com.worthwise.protocol.message.ObjectReference;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -6,7 +6,7 @@ import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.WitnessRecord;
-import com.worthwise.routing.NodeTimeline;
+import com.worthwise.routing.node.NodeTimeline;
 import com.worthwise.runtime.Clock;
 import java.time.Duration;
 import java.util.Optional;

@@ -12,7 +12,7 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.routing.ControllerLink;
-import com.worthwise.routing.NodeHealth;
+import com.worthwise.routing.node.NodeHealth;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collection;

@@ -9,7 +9,7 @@ import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.TimelineStatus;
-import com.worthwise.routing.NodeTimeline;
+import com.worthwise.routing.node.NodeTimeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.HashSet;

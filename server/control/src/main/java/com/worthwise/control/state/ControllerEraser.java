@@ -2,7 +2,7 @@ package com.worthwise.control.state;
 
 import com.worthwise.consensus.RaftGroup;
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;

@@ -5,7 +5,7 @@ import com.worthwise.consensus.RaftGroup;
 import com.worthwise.control.message.ControllerCommand;
 import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.protocol.message.Replica;
-import com.worthwise.routing.NodeHealth;
+import com.worthwise.routing.node.NodeHealth;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;

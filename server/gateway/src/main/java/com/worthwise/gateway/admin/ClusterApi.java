@@ -17,7 +17,7 @@ import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.Role;
-import com.worthwise.routing.DirectoryCache;
+import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;

@@ -21,7 +21,7 @@ import com.worthwise.protocol.message.ReadUsageRequest;
 import com.worthwise.protocol.message.UsageMeasure;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceRanking;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.WorkspaceRankings;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;

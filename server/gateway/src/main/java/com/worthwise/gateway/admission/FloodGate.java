@@ -5,7 +5,7 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.ContentionRequest;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.ContentionMonitor;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;

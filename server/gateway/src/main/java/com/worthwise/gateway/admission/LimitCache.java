@@ -7,7 +7,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
 import com.worthwise.routing.ControllerLink;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.LimitTable;
 import com.worthwise.runtime.disk.DiskException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package com.worthwise.gateway.admission;
 
 import com.google.protobuf.MessageLite;
-import com.worthwise.routing.DirectoryCache;
+import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcMethod;

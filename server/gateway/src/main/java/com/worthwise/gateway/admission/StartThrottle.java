@@ -1,7 +1,7 @@
 package com.worthwise.gateway.admission;
 
-import com.worthwise.routing.CounterHistory;
-import com.worthwise.routing.NodeHealth;
+import com.worthwise.routing.node.NodeHealth;
+import com.worthwise.routing.queue.CounterHistory;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.memory.FairPool;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.RateReport;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

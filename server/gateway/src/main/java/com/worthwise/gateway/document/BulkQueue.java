@@ -2,7 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
-import com.worthwise.routing.FairQueue;
+import com.worthwise.routing.queue.FairQueue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -2,8 +2,8 @@ package com.worthwise.gateway.document;
 
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.routing.CongestionWindow;
-import com.worthwise.routing.CounterHistory;
+import com.worthwise.routing.queue.CongestionWindow;
+import com.worthwise.routing.queue.CounterHistory;
 import com.worthwise.runtime.Clock;
 
 /**

@@ -18,7 +18,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.GetDocumentResponse;
 import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.WorkspaceState;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import java.io.IOException;
 import java.util.List;

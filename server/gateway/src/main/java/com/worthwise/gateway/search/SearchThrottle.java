@@ -2,7 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.routing.CongestionWindow;
+import com.worthwise.routing.queue.CongestionWindow;
 
 /**
  * Bounds a gateway's searches in flight while all of them are slow. Their messages then wait in socket buffers and task

@@ -12,7 +12,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.routing.CounterHistory;
+import com.worthwise.routing.queue.CounterHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -11,7 +11,7 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.routing.CounterHistory;
+import com.worthwise.routing.queue.CounterHistory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

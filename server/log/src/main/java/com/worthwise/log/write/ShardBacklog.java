@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.routing.CongestionWindow;
+import com.worthwise.routing.queue.CongestionWindow;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

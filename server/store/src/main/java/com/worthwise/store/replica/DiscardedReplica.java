@@ -1,7 +1,7 @@
 package com.worthwise.store.replica;
 
 import com.worthwise.protocol.message.KeyRange;
-import com.worthwise.routing.ErasureTarget;
+import com.worthwise.routing.erasure.ErasureTarget;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica whose database was deleted for lack of space, so that it has nothing to erase. */

@@ -1,8 +1,8 @@
 package com.worthwise.store.shared;
 
 import com.worthwise.protocol.ClusterSettings;
-import com.worthwise.routing.NodeContext;
 import com.worthwise.routing.PartitionRouter;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;

@@ -1,7 +1,7 @@
 package com.worthwise.vector.embedding;
 
 import com.worthwise.index.VectorCodec;
-import com.worthwise.routing.NodeContext;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.ModelIdentity;
 import java.time.Duration;

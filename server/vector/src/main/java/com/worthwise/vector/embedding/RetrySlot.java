@@ -3,7 +3,7 @@ package com.worthwise.vector.embedding;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.Excerpts;
-import com.worthwise.routing.FairQueue;
+import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.vector.embedding.EmbedderCall.Purpose;
 import com.worthwise.vector.embedding.EmbedderCall.Request;

@@ -3,7 +3,7 @@ package com.worthwise.vector.embedding;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
-import com.worthwise.routing.FairQueue;
+import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.vector.message.RetryCause;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

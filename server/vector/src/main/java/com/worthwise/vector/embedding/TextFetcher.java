@@ -5,7 +5,7 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
-import com.worthwise.routing.FairQueue;
+import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;

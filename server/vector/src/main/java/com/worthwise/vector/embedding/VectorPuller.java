@@ -1,7 +1,7 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.routing.FairQueue;
+import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.runtime.timing.LingerPolicy;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.queue;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.erasure;
 
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.erasure;
 
 import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;

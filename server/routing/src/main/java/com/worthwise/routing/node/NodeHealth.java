@@ -1,9 +1,11 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.CpuStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.LogReachability;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

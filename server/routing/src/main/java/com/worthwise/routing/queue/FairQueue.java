@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.queue;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;

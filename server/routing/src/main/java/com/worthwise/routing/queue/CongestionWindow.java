@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.queue;
 
 /**
  * Bounds the work that waits for a consumer which is alive but too slow. Not thread-safe.

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

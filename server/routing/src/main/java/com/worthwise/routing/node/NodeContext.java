@@ -1,7 +1,9 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.PartitionRouter;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import java.util.List;

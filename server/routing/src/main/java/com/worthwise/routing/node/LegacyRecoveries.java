@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.worthwise.protocol.message.TimelineStatus;
 import java.util.Collections;

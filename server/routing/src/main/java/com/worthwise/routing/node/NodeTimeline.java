@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.TimelineMethods;
@@ -9,6 +9,8 @@ import com.worthwise.protocol.message.JoinTimelineRequest;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.TimelineRecord;
 import com.worthwise.protocol.message.TimelineStatus;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;

@@ -1,9 +1,13 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.PartitionRoute;
+import com.worthwise.routing.PartitionRouter;
+import com.worthwise.routing.ReplicaGroupClient;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import java.time.Duration;

@@ -1,7 +1,8 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.routing.ReplicaGroupClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,5 +1,6 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
+import com.worthwise.routing.erasure.ErasureTarget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

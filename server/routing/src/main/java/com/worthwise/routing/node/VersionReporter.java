@@ -1,8 +1,9 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.VersionStatus;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.format.ClusterVersion;
 import java.util.Objects;

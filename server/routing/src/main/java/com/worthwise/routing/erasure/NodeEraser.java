@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.erasure;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.ClusterSettings;
@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;

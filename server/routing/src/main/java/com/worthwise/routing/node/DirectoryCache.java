@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionLocation;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

@@ -1,4 +1,4 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.LogMethods;

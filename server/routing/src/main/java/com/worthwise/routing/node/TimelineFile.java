@@ -1,8 +1,9 @@
-package com.worthwise.routing;
+package com.worthwise.routing.node;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.TimelineRecord;
+import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
