@@ -1,6 +1,6 @@
 package com.worthwise.benchmarks;
 
-import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.text.ChunkList;
 import java.nio.ByteBuffer;
 
 /**

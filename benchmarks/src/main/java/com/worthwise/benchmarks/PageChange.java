@@ -1,8 +1,8 @@
 package com.worthwise.benchmarks;
 
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.EditKind;
 import com.worthwise.testkit.workload.Page;

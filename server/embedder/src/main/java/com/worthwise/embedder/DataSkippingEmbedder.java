@@ -1,8 +1,8 @@
 package com.worthwise.embedder;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.EncodedData;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.EncodedData;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package com.worthwise.extent;
 
+import com.worthwise.extent.file.Checksums;
 import java.nio.ByteBuffer;
 
 /** Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. */

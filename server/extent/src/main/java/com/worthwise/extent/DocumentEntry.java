@@ -2,8 +2,8 @@ package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

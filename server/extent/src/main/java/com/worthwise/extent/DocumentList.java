@@ -1,8 +1,8 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

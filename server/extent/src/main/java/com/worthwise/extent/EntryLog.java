@@ -3,7 +3,7 @@ package com.worthwise.extent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.message.JournalPosition;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package com.worthwise.extent;
 
+import com.worthwise.extent.file.SegmentFile;
+
 /**
  * What the directory of a segment holds of an extent: consecutive documents of one workspace. The extent starts with their {@link
  * StoredDocuments}, and its {@link ExtentFormat} defines the rest.

@@ -1,8 +1,8 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.ByteBuffer;

@@ -1,5 +1,9 @@
 package com.worthwise.extent;
 
+import com.worthwise.extent.file.BlockRead;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.ReadBuffers;
+import com.worthwise.extent.file.SectionCache;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,8 @@ package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.extent.file.Checksums;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.extent.message.SegmentDescriptor;
 import com.worthwise.runtime.disk.FileRead;
 import java.nio.ByteBuffer;

@@ -1,5 +1,11 @@
 package com.worthwise.extent;
 
+import com.worthwise.extent.file.BlockRead;
+import com.worthwise.extent.file.ExtentMetrics;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.ReadBuffers;
+import com.worthwise.extent.file.SectionCache;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.FileRead;

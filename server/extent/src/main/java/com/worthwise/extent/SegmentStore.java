@@ -1,6 +1,7 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.extent.message.SegmentDescriptor;
 import com.worthwise.extent.message.SegmentManifest;
 import com.worthwise.runtime.disk.Database;

@@ -1,8 +1,10 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.extent.file.Checksums;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,8 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.extent.file.Checksums;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;

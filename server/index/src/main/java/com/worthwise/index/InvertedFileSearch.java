@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
 import org.jspecify.annotations.Nullable;
 
 /** One search of one {@link InvertedFile}: it ranks the centroids and scans the bands that {@link StopRule} selects. */

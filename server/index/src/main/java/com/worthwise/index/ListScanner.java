@@ -1,5 +1,7 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
+
 /**
  * Passes the ranges of postings that one search selects, less the groups that fail a selective filter, to an estimator. Most ranges
  * are short and none is in the CPU's cache. So it queues them, and reads their document IDs in a loop whose misses overlap.

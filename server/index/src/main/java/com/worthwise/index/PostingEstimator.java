@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import com.worthwise.index.terms.DocumentSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.Bytes;
+
 /** Decodes what {@link BitWriter} wrote. The last bit must be followed by eight readable bytes. */
 final class BitReader {
     /** With these, a Rice code of 31 low bits fits into one load. */

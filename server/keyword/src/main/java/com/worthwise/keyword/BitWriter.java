@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.Bytes;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.BitUtil;

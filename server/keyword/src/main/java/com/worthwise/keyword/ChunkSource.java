@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.TitleChange;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +27,7 @@ public sealed interface ChunkSource {
         }
     }
 
-    /** Live chunks in the format of {@link ChunkTerms}. A search reads all their terms. */
+    /** Live chunks in the format of {@code ChunkTerms}. A search reads all their terms. */
     record Buffered(List<ByteBuffer> chunkTerms) implements ChunkSource {
         @Override
         public int getChunkCount() {

@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.Bytes;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.nio.ByteBuffer;
 import org.apache.lucene.util.ArrayUtil;

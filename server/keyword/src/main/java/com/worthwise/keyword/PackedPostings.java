@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.ChunkTerms;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 

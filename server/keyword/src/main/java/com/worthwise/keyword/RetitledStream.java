@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.ChunkTerms;
+import com.worthwise.keyword.analysis.TitleChange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;

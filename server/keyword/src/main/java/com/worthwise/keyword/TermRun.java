@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.Bytes;
+import com.worthwise.keyword.analysis.ChunkTerms;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.stream.IntStream;

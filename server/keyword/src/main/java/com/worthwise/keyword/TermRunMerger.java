@@ -1,5 +1,6 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.TitleChange;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;

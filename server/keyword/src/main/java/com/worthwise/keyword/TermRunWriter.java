@@ -1,5 +1,7 @@
 package com.worthwise.keyword;
 
+import com.worthwise.keyword.analysis.Bytes;
+import com.worthwise.keyword.analysis.ChunkTerms;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,8 @@
 package com.worthwise.keyword;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.keyword.analysis.ChunkTerms;
+import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.message.KeywordStatistics;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import java.nio.ByteBuffer;

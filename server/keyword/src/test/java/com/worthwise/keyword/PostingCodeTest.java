@@ -2,6 +2,7 @@ package com.worthwise.keyword;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.keyword.analysis.ChunkTerms;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

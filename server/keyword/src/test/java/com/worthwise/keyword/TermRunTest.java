@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.keyword.MemoryStorage.StoredRun;
+import com.worthwise.keyword.analysis.ChunkTerms;
+import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.message.KeywordStatistics;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import java.nio.ByteBuffer;

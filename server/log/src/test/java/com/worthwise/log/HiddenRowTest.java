@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.erasure.OrphanEraser;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.PreparedWrite;
-import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.Table;

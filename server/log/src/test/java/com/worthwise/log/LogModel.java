@@ -1,7 +1,6 @@
 package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
@@ -13,6 +12,7 @@ import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.protocol.text.ChunkList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,10 +1,8 @@
 package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.DeleteDocument;
@@ -19,6 +17,8 @@ import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.PageText;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;

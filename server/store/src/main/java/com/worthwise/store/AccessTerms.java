@@ -1,13 +1,13 @@
 package com.worthwise.store;
 
-import com.worthwise.index.TermQuery;
-import com.worthwise.index.TermRange;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.index.terms.TermQuery;
+import com.worthwise.index.terms.TermRange;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;
 import com.worthwise.protocol.message.ConditionGroup;
 import com.worthwise.protocol.message.DocumentFilter;
+import com.worthwise.protocol.text.ChunkHash;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package com.worthwise.store;
 
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.text.ChunkList;
 import java.nio.ByteBuffer;
 
 /**

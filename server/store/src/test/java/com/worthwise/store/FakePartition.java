@@ -1,10 +1,8 @@
 package com.worthwise.store;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -14,6 +12,8 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.TextDeltas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,6 @@ import static com.worthwise.store.StoreCluster.createTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentFilter;
@@ -22,6 +21,7 @@ import com.worthwise.protocol.message.GetMetadataResponse;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
@@ -30,6 +28,8 @@ import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import com.worthwise.protocol.message.VerificationCounts;
 import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;

@@ -1,13 +1,13 @@
 package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.EncodedData;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchDocumentsRequest;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.DocumentText;
+import com.worthwise.protocol.text.EncodedData;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;

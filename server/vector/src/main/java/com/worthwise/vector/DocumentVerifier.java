@@ -2,9 +2,9 @@ package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.index.VectorCodec;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.VerificationReport;
 import com.worthwise.vector.pending.PendingChunk;

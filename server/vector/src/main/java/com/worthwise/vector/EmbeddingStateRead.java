@@ -1,12 +1,12 @@
 package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.EmbeddingState;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReadOperation;

@@ -3,7 +3,7 @@ package com.worthwise.vector;
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.index.KernelSelection;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.protocol.ClusterSettings;

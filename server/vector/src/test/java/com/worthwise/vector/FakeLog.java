@@ -1,14 +1,14 @@
 package com.worthwise.vector;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.Attribute;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FetchDocumentsResponse;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.PageText;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;
 import java.nio.charset.StandardCharsets;

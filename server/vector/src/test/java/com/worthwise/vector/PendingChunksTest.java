@@ -4,7 +4,6 @@ import static com.worthwise.vector.VectorCluster.hashText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
@@ -12,6 +11,7 @@ import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.vector.rows.DocumentRow;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.EmbeddingException;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNetwork;
 import java.time.Duration;

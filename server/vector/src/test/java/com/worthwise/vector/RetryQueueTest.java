@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.vector.extent.ExtentDatabase;

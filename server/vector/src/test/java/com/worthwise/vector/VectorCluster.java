@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
@@ -17,6 +15,8 @@ import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.Simulation;

@@ -1,14 +1,14 @@
 package com.worthwise.gateway.document;
 
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.PageText;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FindBasesRequest;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.TextDelta;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.PageText;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;

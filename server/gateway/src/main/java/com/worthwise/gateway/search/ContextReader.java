@@ -2,8 +2,6 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.ChunkContext;
@@ -12,6 +10,8 @@ import com.worthwise.protocol.message.GetContextsRequest;
 import com.worthwise.protocol.message.GetContextsResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.ArrayList;

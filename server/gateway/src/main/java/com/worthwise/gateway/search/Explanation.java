@@ -1,9 +1,9 @@
 package com.worthwise.gateway.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.EmbeddingState;
 import com.worthwise.protocol.message.GetDocumentResponse;
+import com.worthwise.protocol.text.ChunkList;
 import java.io.IOException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

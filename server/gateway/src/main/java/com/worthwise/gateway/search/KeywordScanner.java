@@ -2,7 +2,7 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.keyword.Bm25;
-import com.worthwise.keyword.QueryTerms;
+import com.worthwise.keyword.analysis.QueryTerms;
 import com.worthwise.protocol.message.ReadTarget;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchKeywordsRequest;

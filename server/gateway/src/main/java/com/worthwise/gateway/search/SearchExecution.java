@@ -1,7 +1,7 @@
 package com.worthwise.gateway.search;
 
 import com.worthwise.gateway.metrics.GatewayMetrics;
-import com.worthwise.keyword.Phrases;
+import com.worthwise.keyword.analysis.Phrases;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.Freshness;
 import java.util.ArrayList;

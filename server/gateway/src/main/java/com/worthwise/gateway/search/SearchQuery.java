@@ -9,7 +9,7 @@ import com.worthwise.gateway.http.FilterParser;
 import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.RequestTrace;
-import com.worthwise.keyword.Phrases;
+import com.worthwise.keyword.analysis.Phrases;
 import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentFilter;

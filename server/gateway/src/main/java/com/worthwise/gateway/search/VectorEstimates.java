@@ -1,10 +1,10 @@
 package com.worthwise.gateway.search;
 
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.EstimatedChunks;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -7,13 +7,13 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.DocumentRestore;
 import com.worthwise.log.rows.StoredText;
-import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.PageText;
 import com.worthwise.protocol.message.DeleteDocument;
 import com.worthwise.protocol.message.PutDocument;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.WorkspaceState;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.text.DocumentText;
+import com.worthwise.protocol.text.PageText;
 
 /** Converts the documents of a backup's blocks to write operations, for the restore of one workspace. */
 public final class BackupDocuments {

@@ -11,7 +11,7 @@ import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;

@@ -6,7 +6,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.LogTables;
-import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package com.worthwise.log.rows;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.RowChange;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.PreviousDocument;
+import com.worthwise.protocol.text.ChunkList;
 
 /** Encodes the chunk list that a {@link RowChange} replaces without the entries that it shares with the list in the new row. */
 public final class PreviousChunks {

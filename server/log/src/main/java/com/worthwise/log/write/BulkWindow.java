@@ -2,7 +2,6 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.evaluation.Decision;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -11,6 +10,7 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.routing.queue.CounterHistory;
 import java.time.Duration;
 import java.util.HashMap;

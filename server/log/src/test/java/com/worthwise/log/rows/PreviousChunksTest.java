@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.RowChange;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.message.PreviousDocument;
+import com.worthwise.protocol.text.ChunkList;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

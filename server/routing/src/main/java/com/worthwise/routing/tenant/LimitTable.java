@@ -1,8 +1,8 @@
 package com.worthwise.routing.tenant;
 
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

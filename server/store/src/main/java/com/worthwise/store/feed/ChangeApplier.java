@@ -1,16 +1,16 @@
 package com.worthwise.store.feed;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.ReplicaCheckpoint;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;

@@ -2,7 +2,7 @@ package com.worthwise.store.postings;
 
 import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.keyword.ChunkSource;
-import com.worthwise.keyword.TitleChange;
+import com.worthwise.keyword.analysis.TitleChange;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.DocumentSource;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.StoredDocuments;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.function.IntFunction;

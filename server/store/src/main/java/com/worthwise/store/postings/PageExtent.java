@@ -1,12 +1,12 @@
 package com.worthwise.store.postings;
 
-import com.worthwise.extent.BlockLayout;
-import com.worthwise.extent.Checksums;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.ExtentEntry;
-import com.worthwise.extent.FileSection;
-import com.worthwise.extent.SegmentFile;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.extent.file.BlockLayout;
+import com.worthwise.extent.file.Checksums;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.SegmentFile;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,7 +1,7 @@
 package com.worthwise.store.postings;
 
-import com.worthwise.extent.Checksums;
 import com.worthwise.extent.ExtentFormat;
+import com.worthwise.extent.file.Checksums;
 import com.worthwise.keyword.RunOutput;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package com.worthwise.store.postings;
 
-import com.worthwise.extent.ExtentMetrics;
-import com.worthwise.extent.SectionCache;
 import com.worthwise.extent.SegmentContext;
+import com.worthwise.extent.file.ExtentMetrics;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import io.micrometer.core.instrument.Counter;

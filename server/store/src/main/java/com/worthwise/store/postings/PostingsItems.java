@@ -2,7 +2,7 @@ package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.BufferedDocuments;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 
 /**

@@ -6,7 +6,7 @@ import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.ScoredChunk;
 import com.worthwise.keyword.SearchStorage;
 import com.worthwise.keyword.TermSearch;
-import com.worthwise.keyword.TitleChange;
+import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchKeywordsResponse;

@@ -2,7 +2,7 @@ package com.worthwise.store.postings;
 
 import com.worthwise.extent.SectionReader;
 import com.worthwise.keyword.ChunkSource;
-import com.worthwise.keyword.TitleChange;
+import com.worthwise.keyword.analysis.TitleChange;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package com.worthwise.store.postings;
 
-import com.worthwise.extent.BlockLayout;
 import com.worthwise.extent.DocumentList;
-import com.worthwise.extent.FileSection;
 import com.worthwise.extent.Segment;
-import com.worthwise.extent.SegmentFile;
+import com.worthwise.extent.file.BlockLayout;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.keyword.TermRun;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;

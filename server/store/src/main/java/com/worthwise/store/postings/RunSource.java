@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.TermRun;
-import com.worthwise.keyword.TitleChange;
+import com.worthwise.keyword.analysis.TitleChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.foreign.MemorySegment;

@@ -1,10 +1,10 @@
 package com.worthwise.store.postings;
 
 import com.worthwise.extent.BlockWindow;
-import com.worthwise.extent.Checksums;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.LayerSet;
 import com.worthwise.extent.Segment;
+import com.worthwise.extent.file.Checksums;
 import com.worthwise.runtime.disk.DatabaseReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package com.worthwise.store.postings;
 
 import com.worthwise.extent.BlockWindow;
-import com.worthwise.extent.Checksums;
+import com.worthwise.extent.file.Checksums;
 import com.worthwise.keyword.RunInput;
 import com.worthwise.keyword.TermRun;
 import java.nio.ByteBuffer;

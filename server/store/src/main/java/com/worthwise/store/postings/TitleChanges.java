@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.DocumentList;
-import com.worthwise.keyword.TitleChange;
+import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.Keys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package com.worthwise.store.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkList;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.disk.DatabaseReader.Cursor;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.store.DocumentRows;

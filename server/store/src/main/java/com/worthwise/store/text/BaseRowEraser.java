@@ -2,7 +2,7 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;

@@ -1,7 +1,7 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.text.PageText;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package com.worthwise.store.text;
 
-import com.worthwise.protocol.TextDeltas;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;

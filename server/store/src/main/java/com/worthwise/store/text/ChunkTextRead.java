@@ -2,12 +2,12 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.PageText;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.protocol.message.TextDelta;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.DocumentText;
+import com.worthwise.protocol.text.PageText;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.keyword.KeywordDocument;
-import com.worthwise.protocol.DocumentText;
-import com.worthwise.protocol.PageText;
-import com.worthwise.protocol.TextDeltas;
+import com.worthwise.keyword.analysis.KeywordDocument;
+import com.worthwise.protocol.text.DocumentText;
+import com.worthwise.protocol.text.PageText;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.DocumentRows;

@@ -1,7 +1,7 @@
 package com.worthwise.store.text;
 
-import com.worthwise.extent.ExtentMetrics;
-import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.file.ExtentMetrics;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.MemoryGovernor;

@@ -1,10 +1,10 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.keyword.KeywordDocument;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.DocumentText;
+import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.disk.WriteBatch;

@@ -1,9 +1,9 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.MetadataRow;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.store.DocumentRows;
 import java.nio.ByteBuffer;

@@ -2,14 +2,14 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ReaderListInterning;
-import com.worthwise.protocol.TextDeltas;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChunkReference;
 import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.message.PreviousDocument;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;

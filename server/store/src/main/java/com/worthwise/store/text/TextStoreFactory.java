@@ -1,7 +1,7 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.Change;

@@ -2,7 +2,6 @@ package com.worthwise.vector.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.backup.BackupReplica;
@@ -13,6 +12,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VectorBlock;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;

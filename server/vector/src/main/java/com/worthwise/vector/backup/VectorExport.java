@@ -2,12 +2,12 @@ package com.worthwise.vector.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.VectorBlock;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.DocumentRows;

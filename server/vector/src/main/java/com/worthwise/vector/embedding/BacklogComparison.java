@@ -1,7 +1,7 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.timing.RetryPolicy;
 import com.worthwise.store.ReplicaHandle;

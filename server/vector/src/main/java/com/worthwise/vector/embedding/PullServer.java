@@ -1,8 +1,8 @@
 package com.worthwise.vector.embedding;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.PartitionEpochs;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;

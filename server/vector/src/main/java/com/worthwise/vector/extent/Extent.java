@@ -1,11 +1,11 @@
 package com.worthwise.vector.extent;
 
-import com.worthwise.extent.BlockLayout;
 import com.worthwise.extent.ExtentEntry;
-import com.worthwise.extent.FileSection;
-import com.worthwise.extent.SectionCache;
 import com.worthwise.extent.Segment;
-import com.worthwise.extent.SegmentFile;
+import com.worthwise.extent.file.BlockLayout;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.SectionCache;
+import com.worthwise.extent.file.SegmentFile;
 import java.util.ArrayList;
 import java.util.List;
 

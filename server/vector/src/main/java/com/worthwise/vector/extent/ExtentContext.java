@@ -1,7 +1,7 @@
 package com.worthwise.vector.extent;
 
-import com.worthwise.extent.SectionCache;
 import com.worthwise.extent.SegmentContext;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.vector.metrics.VectorMetrics;

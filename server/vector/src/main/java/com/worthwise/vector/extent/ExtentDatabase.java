@@ -2,10 +2,10 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.extent.CacheReservation;
 import com.worthwise.extent.LayeredDatabase;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
+import com.worthwise.extent.file.CacheReservation;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;

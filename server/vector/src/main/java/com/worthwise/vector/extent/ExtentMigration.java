@@ -2,9 +2,9 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.DocumentEntry;
-import com.worthwise.extent.SegmentFile;
 import com.worthwise.extent.SegmentStore;
 import com.worthwise.extent.SegmentWriter;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.extent.message.SegmentDescriptor;
 import com.worthwise.extent.message.SegmentManifest;
 import com.worthwise.index.VectorCodec;

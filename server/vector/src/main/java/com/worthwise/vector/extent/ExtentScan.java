@@ -1,10 +1,10 @@
 package com.worthwise.vector.extent;
 
 import com.worthwise.extent.EntryReference;
-import com.worthwise.extent.SectionCache;
+import com.worthwise.extent.file.SectionCache;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.QueryVector;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

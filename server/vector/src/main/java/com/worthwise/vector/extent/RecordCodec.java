@@ -1,6 +1,6 @@
 package com.worthwise.vector.extent;
 
-import com.worthwise.extent.Checksums;
+import com.worthwise.extent.file.Checksums;
 import com.worthwise.index.CodePacker;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.vector.rows.VectorRows;

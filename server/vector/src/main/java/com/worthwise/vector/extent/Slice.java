@@ -1,13 +1,13 @@
 package com.worthwise.vector.extent;
 
-import com.worthwise.extent.BlockRead;
 import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.extent.EntryReference;
-import com.worthwise.extent.FileSection;
-import com.worthwise.extent.ReadBuffers;
-import com.worthwise.extent.SectionCache;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.StoredDocuments;
+import com.worthwise.extent.file.BlockRead;
+import com.worthwise.extent.file.FileSection;
+import com.worthwise.extent.file.ReadBuffers;
+import com.worthwise.extent.file.SectionCache;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,7 +1,7 @@
 package com.worthwise.vector.extent;
 
 import com.worthwise.index.QueryVector;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.Arrays;
 

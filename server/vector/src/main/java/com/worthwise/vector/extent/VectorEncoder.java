@@ -1,11 +1,11 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.extent.Checksums;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.ExtentEntry;
 import com.worthwise.extent.ExtentFormat;
 import com.worthwise.extent.Segment;
+import com.worthwise.extent.file.Checksums;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.vector.rows.VectorRows;

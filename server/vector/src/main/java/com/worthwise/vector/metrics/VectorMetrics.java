@@ -1,6 +1,6 @@
 package com.worthwise.vector.metrics;
 
-import com.worthwise.extent.ExtentMetrics;
+import com.worthwise.extent.file.ExtentMetrics;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,7 +2,7 @@ package com.worthwise.vector.pending;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.DocumentText;
+import com.worthwise.protocol.text.DocumentText;
 import org.jspecify.annotations.Nullable;
 
 /**

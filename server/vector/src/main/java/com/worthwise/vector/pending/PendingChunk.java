@@ -1,7 +1,7 @@
 package com.worthwise.vector.pending;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import org.jspecify.annotations.Nullable;
 
 /**

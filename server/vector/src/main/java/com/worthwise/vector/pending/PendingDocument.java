@@ -1,11 +1,11 @@
 package com.worthwise.vector.pending;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.DocumentText;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package com.worthwise.vector.rows;
 
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;

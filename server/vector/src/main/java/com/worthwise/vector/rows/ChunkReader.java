@@ -2,7 +2,7 @@ package com.worthwise.vector.rows;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.DocumentList;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.List;
 
 /**

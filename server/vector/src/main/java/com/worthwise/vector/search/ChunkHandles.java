@@ -1,7 +1,7 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

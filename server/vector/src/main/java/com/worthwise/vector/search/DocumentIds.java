@@ -1,7 +1,7 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.vector.rows.ChunkReader;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package com.worthwise.vector.search;
 
-import com.worthwise.index.DocumentSet;
-import com.worthwise.index.TermPostings;
-import com.worthwise.index.TermQuery;
+import com.worthwise.index.terms.DocumentSet;
+import com.worthwise.index.terms.TermPostings;
+import com.worthwise.index.terms.TermQuery;
 import com.worthwise.protocol.message.DocumentFilter;
 import com.worthwise.store.AccessTerms;
 import java.util.function.BooleanSupplier;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.AccessFilter;
 import com.worthwise.extent.message.DocumentAccess;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.store.AccessTerms;
 import com.worthwise.vector.rows.DocumentRow;
 import java.util.List;

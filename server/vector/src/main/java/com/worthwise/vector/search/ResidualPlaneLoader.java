@@ -1,7 +1,7 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.extent.CacheReservation;
+import com.worthwise.extent.file.CacheReservation;
 import com.worthwise.index.CodeIndex;
 import com.worthwise.index.Shortlist;
 import com.worthwise.runtime.disk.Database;

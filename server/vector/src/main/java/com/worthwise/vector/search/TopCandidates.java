@@ -1,10 +1,10 @@
 package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchVectorsResponse;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;

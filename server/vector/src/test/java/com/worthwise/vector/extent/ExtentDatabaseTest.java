@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.extent.SectionCache;
-import com.worthwise.extent.SegmentFile;
+import com.worthwise.extent.file.SectionCache;
+import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;

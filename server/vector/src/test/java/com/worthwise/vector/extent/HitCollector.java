@@ -1,7 +1,7 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import com.worthwise.extent.message.DocumentAccess;
-import com.worthwise.index.DocumentSet;
-import com.worthwise.index.TermPostings;
-import com.worthwise.index.TermQuery;
-import com.worthwise.index.TermRange;
+import com.worthwise.index.terms.DocumentSet;
+import com.worthwise.index.terms.TermPostings;
+import com.worthwise.index.terms.TermQuery;
+import com.worthwise.index.terms.TermRange;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.message.AttributeCondition;
 import com.worthwise.protocol.message.AttributeValue;

@@ -17,7 +17,7 @@ import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.PageText;
+import com.worthwise.protocol.text.PageText;
 import com.worthwise.system.cli.CommandResult;
 import java.io.File;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package com.worthwise.testkit.history;
 
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.workload.TextGenerator;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.ByteArrayOutputStream;

@@ -5,7 +5,7 @@ import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.SearchRules;
 import com.worthwise.testkit.history.HistoryChecker.Origin;

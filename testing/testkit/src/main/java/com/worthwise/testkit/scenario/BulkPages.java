@@ -1,8 +1,8 @@
 package com.worthwise.testkit.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;

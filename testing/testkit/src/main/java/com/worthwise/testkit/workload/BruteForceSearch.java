@@ -2,8 +2,8 @@ package com.worthwise.testkit.workload;
 
 import com.worthwise.client.model.SearchMode;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.check.Vectors;
 import com.worthwise.testkit.workload.SearchResult.Hit;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package com.worthwise.testkit.workload;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.keyword.DocumentTerms;
-import com.worthwise.keyword.QueryTerms;
+import com.worthwise.keyword.analysis.DocumentTerms;
+import com.worthwise.keyword.analysis.QueryTerms;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package com.worthwise.testkit.workload;
 
 import static com.worthwise.embedder.fake.FakeEmbedding.mixBits;
 
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.Chunker;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package com.worthwise.testkit.workload;
 
 import com.worthwise.client.model.SearchMode;
-import com.worthwise.protocol.ChunkHash;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.Violation;
 import java.nio.charset.StandardCharsets;

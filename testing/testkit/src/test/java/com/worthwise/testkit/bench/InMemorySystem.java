@@ -3,8 +3,8 @@ package com.worthwise.testkit.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.protocol.ChunkList;
-import com.worthwise.protocol.Chunker;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.Chunker;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.EditKind;
 import com.worthwise.testkit.workload.Page;

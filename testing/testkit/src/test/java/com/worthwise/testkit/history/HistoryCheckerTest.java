@@ -7,7 +7,7 @@ import com.worthwise.client.model.Freshness;
 import com.worthwise.client.model.SearchMode;
 import com.worthwise.client.model.SearchResponse;
 import com.worthwise.client.model.SearchResponse.Hit;
-import com.worthwise.protocol.ChunkHash;
+import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.Clock;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.Violations;

@@ -1,0 +1,111 @@
+package com.worthwise.keyword.analysis;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.MetadataRow;
+import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.protocol.text.DocumentText;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A live document with its text. {@code metadata} needs no chunk list. */
+public record KeywordDocument(ByteString key, long version, MetadataRow metadata, DocumentText text) {
+    /** An occurrence in the title counts as this many in the text. */
+    private static final int TITLE_WEIGHT = 2;
+
+    /** The rest of a title counts for the first chunk only, so that a long title cannot multiply a document's terms. */
+    private static final int MAX_REPEATED_TITLE_BYTES = 256;
+
+    /** The extension of an imported page's ID, and the ID that Notion appends to a file's name. */
+    private static final Pattern PAGE_FILE_SUFFIX =
+            Pattern.compile("( [0-9a-f]{32})?\\.(md|markdown|txt)$", Pattern.CASE_INSENSITIVE);
+
+    /** The unit of ranking. {@code hash} is empty for the title of a document without text. {@code titleTerms} is a result of {@link #analyzeTitle}. */
+    public record Chunk(ByteString hash, ByteBuffer titleTerms, Supplier<byte[]> textReader) {
+        /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
+        public byte[] analyzeTerms() {
+            TermCounter counter = new TermCounter();
+            counter.addText(textReader.get());
+            counter.addTerms(titleTerms, 1);
+            return counter.encodeTerms();
+        }
+    }
+
+    /** Returns the distinct chunks, in text order. */
+    public List<Chunk> listChunks() {
+        byte[] title = encodeTitle(metadata.getHeader().getTitle());
+        ByteBuffer titleTerms = analyzeTitle(title);
+        ChunkList chunkList = text.getChunks();
+        if (chunkList.getChunkCount() == 0) {
+            return title.length == 0 ? List.of() : List.of(new Chunk(ByteString.EMPTY, titleTerms, () -> new byte[0]));
+        }
+        ByteBuffer repeatedTerms =
+                title.length <= MAX_REPEATED_TITLE_BYTES ? titleTerms : analyzeTitle(truncateTitle(title));
+        Set<ChunkHash> hashes = new HashSet<>();
+        List<Chunk> chunks = new ArrayList<>();
+        for (int index = 0; index < chunkList.getChunkCount(); index++) {
+            int chunkIndex = index;
+            ChunkHash hash = chunkList.getHash(index);
+            if (hashes.add(hash)) {
+                chunks.add(new Chunk(
+                        hash.toBytes(), index == 0 ? titleTerms : repeatedTerms, () -> text.readChunk(chunkIndex)));
+            }
+        }
+        return chunks;
+    }
+
+    /** Returns the terms that {@code title} adds to a chunk, in the format of {@link ChunkTerms}. */
+    public static ByteBuffer analyzeTitle(byte[] title) {
+        TermCounter counter = new TermCounter();
+        counter.addTitle(title, TITLE_WEIGHT);
+        return ByteBuffer.wrap(counter.encodeTerms());
+    }
+
+    /** Returns how the terms of each chunk differ from those with {@code previousTitle}, or null if a title is too long for that. */
+    public @Nullable TitleChange compareTitle(String previousTitle) {
+        byte[] previous = encodeTitle(previousTitle);
+        byte[] next = encodeTitle(metadata.getHeader().getTitle());
+        return Math.max(previous.length, next.length) > MAX_REPEATED_TITLE_BYTES
+                ? null
+                : TitleChange.compareTitles(analyzeTitle(previous), analyzeTitle(next));
+    }
+
+    private byte[] encodeTitle(String title) {
+        return joinTitleAndFileName(key, title).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** People know a page by its file's name too, which differs from the title if the file starts with a heading. */
+    static String joinTitleAndFileName(ByteString key, String title) {
+        String documentId = Keys.getDocumentId(key);
+        Matcher suffix = documentId.indexOf('.') < 0 ? null : PAGE_FILE_SUFFIX.matcher(documentId);
+        if (title.isEmpty() || suffix == null || !suffix.find()) {
+            return title;
+        }
+        String fileName = documentId.substring(documentId.lastIndexOf('/') + 1, suffix.start());
+        return fileName.equalsIgnoreCase(title) ? title : title + "\n" + fileName;
+    }
+
+    /** Truncates at a space or, without one, at the start of a character. */
+    private static byte[] truncateTitle(byte[] title) {
+        int characterStart = 0;
+        for (int end = MAX_REPEATED_TITLE_BYTES; end > 0; end--) {
+            if (title[end] == ' ') {
+                return Arrays.copyOf(title, end);
+            }
+            if (characterStart == 0 && (title[end] & 0xC0) != 0x80) {
+                characterStart = end;
+            }
+        }
+        return Arrays.copyOf(title, characterStart);
+    }
+}

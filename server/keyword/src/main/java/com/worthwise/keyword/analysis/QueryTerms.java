@@ -1,0 +1,71 @@
+package com.worthwise.keyword.analysis;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+
+/** The distinct terms of a query. Immutable. */
+public final class QueryTerms {
+    /** Later terms are ignored, which bounds the reads and the memory of a search. */
+    public static final int MAX_TERM_COUNT = 512;
+
+    private final List<ByteString> terms;
+    private final LongOpenHashSet hashes;
+
+    /** {@code terms} is the result of {@link #getTerms}. */
+    public QueryTerms(List<ByteString> terms) {
+        this.terms = terms;
+        hashes = new LongOpenHashSet(terms.size(), 0.25f);
+        terms.forEach(term -> hashes.add(ChunkTerms.hashTerm(term.toByteArray())));
+    }
+
+    /** Drops English stop words, unless they are {@link StopWordNames} or {@code query} has nothing else. */
+    public static QueryTerms analyzeQuery(ByteString query) {
+        List<byte[]> terms = TextAnalyzer.listTerms(query.toByteArray(), WordAnalyzer.FOR_QUERIES);
+        ByteString keptStopWords = terms.isEmpty()
+                ? query
+                : ByteString.copyFromUtf8(String.join(" ", StopWordNames.findNames(query.toStringUtf8())));
+        terms.addAll(TextAnalyzer.listTerms(keptStopWords.toByteArray(), WordAnalyzer.FOR_STOP_WORD_QUERIES));
+        return new QueryTerms(terms.stream()
+                .map(ByteString::copyFrom)
+                .distinct()
+                .limit(MAX_TERM_COUNT)
+                .toList());
+    }
+
+    public List<ByteString> getTerms() {
+        return terms;
+    }
+
+    /** Returns true if {@code text} has one of the terms, and not only another with the same hash. */
+    public boolean matchesText(ByteString text) {
+        return !TextAnalyzer.visitHashes(
+                text.toByteArray(),
+                (hash, bytes, start, end) -> !hashes.contains(hash) || !matchesWord(bytes, start, end));
+    }
+
+    /** Returns true if a chunk of the document with {@code documentKey} and {@code title} has one of the terms by those. */
+    public boolean matchesTitle(ByteString documentKey, String title) {
+        return matchesText(ByteString.copyFromUtf8(KeywordDocument.joinTitleAndFileName(documentKey, title)));
+    }
+
+    /** Returns true if {@code change} has one of the terms, or another with the same hash. */
+    public boolean isAffectedBy(TitleChange change) {
+        for (int index = 0; index < change.getTermCount(); index++) {
+            if (hashes.contains(change.getHash(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean matchesWord(byte[] text, int start, int end) {
+        for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end)) {
+            if (terms.contains(UnsafeByteOperations.unsafeWrap(term))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,102 @@
+package com.worthwise.keyword.analysis;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
+
+/** Counts the term hashes of one chunk, and encodes them as {@link ChunkTerms}. For use by one thread. */
+final class TermCounter {
+    private static final int INITIAL_CAPACITY = 128;
+    /** A sparse table has few collisions, each of which is a mispredicted branch. */
+    private static final int SLOTS_PER_TERM = 8;
+
+    /** Each term is its hash and its frequency, as {@link ChunkTerms#getTerm} returns it. Index 0, which empty slots have, holds the term being looked up. */
+    private long[] terms = new long[INITIAL_CAPACITY];
+    /** An open-addressing table of indexes of {@link #terms}. */
+    private char[] slots = new char[INITIAL_CAPACITY * SLOTS_PER_TERM];
+
+    private int termCount;
+    private int length;
+
+    /** Counts the terms of a chunk's {@code text}. It must precede {@link #addTerms}. */
+    void addText(byte[] text) {
+        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
+            length++;
+            int index = findOrAddTerm(hash);
+            terms[index] += ChunkTerms.getFrequency(terms[index]) < ChunkTerms.MAX_TEXT_FREQUENCY ? 1 : 0;
+            return true;
+        });
+    }
+
+    /** Counts each occurrence of a term in {@code title} as {@code weight} occurrences, which do not add to the length. */
+    void addTitle(byte[] title, int weight) {
+        LongArrayList hashes = new LongArrayList();
+        DocumentTerms.visitHashes(title, hashes::add);
+        for (int position = 0; position < hashes.size(); position++) {
+            int index = findOrAddTerm(hashes.getLong(position));
+            terms[index] += Math.min(weight, ChunkTerms.MAX_TITLE_FREQUENCY - ChunkTerms.getFrequency(terms[index]));
+        }
+    }
+
+    /** Adds {@link ChunkTerms}, or subtracts them if {@code sign} is -1. Frequencies wrap around, so they can be signed. */
+    void addTerms(ByteBuffer addedTerms, int sign) {
+        length += sign * ChunkTerms.getLength(addedTerms);
+        for (int position = 0, count = ChunkTerms.getTermCount(addedTerms); position < count; position++) {
+            long term = ChunkTerms.getTerm(addedTerms, position);
+            int index = findOrAddTerm(ChunkTerms.getHash(term));
+            terms[index] = (term & ~0xFF) | ((terms[index] + sign * term) & 0xFF);
+        }
+    }
+
+    /** Returns the index of the term in {@link #terms}. */
+    private int findOrAddTerm(long hash) {
+        int slot = findSlot(hash);
+        // Half of the terms of a text are new, so a branch on that would often be mispredicted.
+        int index = slots[slot];
+        int newFlag = (index - 1) >>> (Integer.SIZE - 1);
+        long term = terms[index];
+        termCount += newFlag;
+        index |= termCount & -newFlag;
+        slots[slot] = (char) index;
+        terms[index] = term;
+        if (termCount + 1 == terms.length) {
+            growTables();
+        }
+        return index;
+    }
+
+    /** Omits the terms whose frequency is 0. */
+    byte[] encodeTerms() {
+        byte[] bytes = new byte[ChunkTerms.HEADER_BYTES + termCount * ChunkTerms.TERM_BYTES];
+        int offset = ChunkTerms.HEADER_BYTES;
+        for (int index = 1; index <= termCount; index++) {
+            bytes[offset] = (byte) ChunkTerms.getFrequency(terms[index]);
+            BitUtil.VH_LE_INT.set(bytes, offset + 1, (int) ChunkTerms.getHash(terms[index]));
+            offset += bytes[offset] == 0 ? 0 : ChunkTerms.TERM_BYTES;
+        }
+        BitUtil.VH_LE_SHORT.set(bytes, 0, (short) Math.min(length, ChunkTerms.MAX_LENGTH));
+        return offset == bytes.length ? bytes : Arrays.copyOf(bytes, offset);
+    }
+
+    private int findSlot(long hash) {
+        int slot = (int) hash & (slots.length - 1);
+        terms[0] = hash << Byte.SIZE;
+        while (ChunkTerms.getHash(terms[slots[slot]]) != hash) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private void growTables() {
+        // The limits of chunks and titles keep their terms far below this.
+        if (termCount == Character.MAX_VALUE) {
+            throw new IllegalArgumentException("a chunk has " + termCount + " distinct terms or more");
+        }
+        terms = Arrays.copyOf(terms, 2 * terms.length);
+        slots = new char[terms.length * SLOTS_PER_TERM];
+        for (int index = 1; index <= termCount; index++) {
+            slots[findSlot(ChunkTerms.getHash(terms[index]))] = (char) index;
+        }
+    }
+}
