@@ -16,6 +16,7 @@
     <module>server/runtime</module>
     <module>server/storage</module>
     <module>server/protocol</module>
+    <module>server/transfer</module>
     <module>server/routing</module>
     <module>server/consensus</module>
     <module>server/log</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.worthwise</groupId>
-      <artifactId>worthwise-protocol</artifactId>
+      <artifactId>worthwise-transfer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

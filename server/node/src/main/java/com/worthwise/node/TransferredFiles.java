@@ -1,8 +1,8 @@
 package com.worthwise.node;
 
-import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.routing.erasure.ErasureTarget;
+import com.worthwise.transfer.FileTransfers;
 import java.util.concurrent.CompletableFuture;
 
 /** The files of running copies, which can hold what the replicas have erased. An erasure waits until they are released. */

@@ -2,9 +2,9 @@ package com.worthwise.consensus.host;
 
 import com.worthwise.consensus.replica.ReplicaContext;
 import com.worthwise.consensus.state.ReplicaState;
-import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.transfer.FileImport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;

@@ -2,11 +2,11 @@ package com.worthwise.consensus.replica;
 
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
-import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
 import com.worthwise.runtime.timing.BatchScale;
+import com.worthwise.transfer.FileTransfers;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;

@@ -1,11 +1,11 @@
 package com.worthwise.routing.node;
 
-import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.transfer.FileTransfers;
 import java.util.List;
 
 /** What every role of a node is constructed with. */

@@ -1,6 +1,5 @@
 package com.worthwise.store.copy;
 
-import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReplicaManifest;
@@ -10,6 +9,7 @@ import com.worthwise.store.ReplicaDatabase;
 import com.worthwise.store.ReplicaLoop;
 import com.worthwise.store.feed.PartitionTracker;
 import com.worthwise.store.shared.StoreContext;
+import com.worthwise.transfer.FileImport;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

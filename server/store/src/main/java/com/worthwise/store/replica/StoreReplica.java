@@ -2,7 +2,6 @@ package com.worthwise.store.replica;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.ShardTables;
-import com.worthwise.protocol.copy.FileImport;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Freshness;
@@ -38,6 +37,7 @@ import com.worthwise.store.feed.OutageRecovery;
 import com.worthwise.store.feed.PartitionTracker;
 import com.worthwise.store.shared.NodeBatcher;
 import com.worthwise.store.shared.StoreContext;
+import com.worthwise.transfer.FileImport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

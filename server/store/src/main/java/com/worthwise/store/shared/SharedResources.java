@@ -1,12 +1,12 @@
 package com.worthwise.store.shared;
 
 import com.worthwise.protocol.ClusterSettings;
-import com.worthwise.protocol.copy.FileTransfers;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.timing.HedgePolicy;
 import com.worthwise.store.StoreSettings;
+import com.worthwise.transfer.FileTransfers;
 import java.time.Duration;
 
 /** The batching and the budgets that all store replicas of a node share. */

@@ -1,4 +1,4 @@
-package com.worthwise.protocol.copy;
+package com.worthwise.transfer;
 
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.CloseExportRequest;

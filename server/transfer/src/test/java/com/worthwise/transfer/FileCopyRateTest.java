@@ -1,4 +1,4 @@
-package com.worthwise.protocol.copy;
+package com.worthwise.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

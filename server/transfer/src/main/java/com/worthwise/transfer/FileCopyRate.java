@@ -1,4 +1,4 @@
-package com.worthwise.protocol.copy;
+package com.worthwise.transfer;
 
 import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;

@@ -1,4 +1,4 @@
-package com.worthwise.protocol.copy;
+package com.worthwise.transfer;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;

@@ -1,2 +1,2 @@
 /** Copies whole databases between nodes as files, and limits the rate of all copies. Start at {@code FileTransfers}. */
-package com.worthwise.protocol.copy;
+package com.worthwise.transfer;
