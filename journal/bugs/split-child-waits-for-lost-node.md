@@ -10,7 +10,7 @@ rule then needs every voter's report, or a fence that the one remaining replica 
 
 **Fix.** The descriptor stores each split's log index. If that is above the index at which the local parent recovered, or above a
 sealed log, any earlier replica of the child would have left a record. With no record, the replica has forgotten nothing, and may
-skip one silent voter as a sealed one does (`NewChildren`).
+skip one silent voter as a sealed one does (`SplitChildRegistry`).
 
 The same wait had two more triggers, found while writing the tests: a clean stop in place of the pause, and a crash in the split
 while the third node is down and fenced. For the second, the child's first snapshot now inherits the parent's fences.

@@ -373,7 +373,7 @@ final class ControllerLeader {
                 cluster.controllerGroup().createView(registry),
                 steps.listRunningSteps(),
                 operations.listPendingSplits(),
-                operations.listUnsplittableSubjects(),
+                operations.listUnsplittableStepTargets(),
                 context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis,
                 context.getNowMillis() < overloadEndMillis);
         Planner.Plan plan = Planner.planSteps(view, context.limits);

@@ -8,7 +8,7 @@ import com.worthwise.control.partition.ShardChanges;
 import com.worthwise.control.partition.TrackedGroup;
 import com.worthwise.control.planner.ClusterView.GroupView;
 import com.worthwise.control.planner.Step;
-import com.worthwise.control.planner.Subject;
+import com.worthwise.control.planner.StepTarget;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.ControlMethods;
@@ -42,7 +42,7 @@ final class StepRunner {
     private final TrackedGroup controllerGroup;
     private final OperationManager operations;
     private final ShardChanges shardChanges;
-    private final Map<Subject, RunningStep> runningSteps = new LinkedHashMap<>();
+    private final Map<StepTarget, RunningStep> runningSteps = new LinkedHashMap<>();
 
     private static final class RunningStep {
         final Step step;
@@ -72,11 +72,11 @@ final class StepRunner {
 
     void startStep(Step step) {
         RunningStep running = new RunningStep(step);
-        runningSteps.put(step.subject(), running);
+        runningSteps.put(step.stepTarget(), running);
         context.handleOutcome(
                 executeStep(step),
                 _ -> {
-                    LOGGER.info("{}: {}", formatSubject(step.subject()), describeStep(step));
+                    LOGGER.info("{}: {}", formatStepTarget(step.stepTarget()), describeStep(step));
                     context.metrics.countStep(step, true);
                     running.finished = switch (step) {
                         case Step.AddLearner change -> createObservationCheck(change.group());
@@ -87,7 +87,7 @@ final class StepRunner {
                 failure -> {
                     LOGGER.info(
                             "{}: cannot {}: {}",
-                            formatSubject(step.subject()),
+                            formatStepTarget(step.stepTarget()),
                             describeStep(step),
                             failure.getMessage());
                     context.metrics.countStep(step, false);
@@ -161,11 +161,12 @@ final class StepRunner {
         return group.groupId() == RaftHost.CONTROLLER_GROUP_ID;
     }
 
-    private static String formatSubject(Subject subject) {
-        if (subject.partitionId() == RaftHost.CONTROLLER_GROUP_ID) {
+    private static String formatStepTarget(StepTarget stepTarget) {
+        if (stepTarget.partitionId() == RaftHost.CONTROLLER_GROUP_ID) {
             return "controller group";
         }
-        return "partition " + subject.partitionId() + (subject.shardId() == 0 ? "" : " shard " + subject.shardId());
+        return "partition " + stepTarget.partitionId()
+                + (stepTarget.shardId() == 0 ? "" : " shard " + stepTarget.shardId());
     }
 
     private static String describeStep(Step step) {

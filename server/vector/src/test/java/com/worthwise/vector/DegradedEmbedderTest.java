@@ -551,7 +551,7 @@ class DegradedEmbedderTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3600})
-    void refusedFirstChunkIsNotSentInEveryTrial(int outageSeconds) {
+    void refusedFirstChunkIsNotSentInEveryHalfOpenState(int outageSeconds) {
         EmbeddingException refusal = new EmbeddingException(Kind.CONFIGURATION, "refused");
         cluster.embedder.faults = _ -> refusal;
         cluster.getReplica(2).node.kill();

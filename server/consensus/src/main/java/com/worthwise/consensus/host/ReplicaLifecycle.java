@@ -29,7 +29,7 @@ import com.worthwise.consensus.restart.FenceOwner;
 import com.worthwise.consensus.restart.FenceWitness;
 import com.worthwise.consensus.restart.LostEntryCheck;
 import com.worthwise.consensus.restart.MemberReports;
-import com.worthwise.consensus.restart.MemberSurvey;
+import com.worthwise.consensus.restart.MemberStatusQuery;
 import com.worthwise.consensus.restart.RestartRule;
 import com.worthwise.consensus.state.Checkpointer;
 import com.worthwise.consensus.state.ReplicaState;
@@ -651,13 +651,13 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private boolean deleteIfNotMember(MemberReports reports) {
-        MemberReports.Standing standing = reports.getStanding();
+        MemberReports.MembershipStatus membershipStatus = reports.getMembershipStatus();
         long graceMillis = stateImport.isRunning() ? COPYING_LEARNER_GRACE_MILLIS : LEARNER_GRACE_MILLIS;
         boolean newLearner = trusted && context.getNowMillis() - startMillis < graceMillis;
-        if (standing == MemberReports.Standing.REMOVED
-                || (standing == MemberReports.Standing.NEVER_ADDED && !newLearner)) {
+        if (membershipStatus == MemberReports.MembershipStatus.REMOVED
+                || (membershipStatus == MemberReports.MembershipStatus.NEVER_ADDED && !newLearner)) {
             observer.handleNotMember(
-                    standing == MemberReports.Standing.REMOVED, reports.getNewestCommittedMembership());
+                    membershipStatus == MemberReports.MembershipStatus.REMOVED, reports.getNewestCommittedMembership());
             return true;
         }
         return false;
@@ -746,25 +746,26 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     /** One round of reports outside the restart rule. */
     private final class StandingCheck {
-        private final MemberSurvey survey;
+        private final MemberStatusQuery statusQuery;
         private final Runnable ifKept;
 
         StandingCheck(List<String> extraAddresses, Runnable ifKept) {
-            this.survey = new MemberSurvey(context, createReports(extraAddresses), false, this::evaluateReports);
+            this.statusQuery =
+                    new MemberStatusQuery(context, createReports(extraAddresses), false, this::evaluateReports);
             this.ifKept = ifKept;
         }
 
         void start() {
-            survey.startRound();
+            statusQuery.startRound();
             evaluateReports();
         }
 
         private void evaluateReports() {
-            if (deleteIfNotMember(survey.reports)) {
-                survey.cancelSurvey();
-            } else if (survey.isRoundFinished()) {
+            if (deleteIfNotMember(statusQuery.reports)) {
+                statusQuery.cancelQuery();
+            } else if (statusQuery.isRoundFinished()) {
                 if (catchUp != null) {
-                    catchUp.addStateSources(survey.reports.listKnownAddresses());
+                    catchUp.addStateSources(statusQuery.reports.listKnownAddresses());
                 }
                 ifKept.run();
             }

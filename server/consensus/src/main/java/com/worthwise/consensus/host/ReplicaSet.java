@@ -146,7 +146,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
 
     @Override
     public void reportNewChild(long groupId) {
-        host.newChildren.addNewGroup(groupId);
+        host.splitChildRegistry.addNewGroup(groupId);
     }
 
     @Override
@@ -536,7 +536,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         // A database is here if its record was corrupt.
         files.markDatabaseDamaged(groupId);
         if (files.findRecord(groupId) == null && !files.hasDamagedDatabase(groupId)) {
-            host.newChildren.addFirstLog(record.getLogId());
+            host.splitChildRegistry.addFirstLog(record.getLogId());
         }
         files.writeRecord(groupId, record);
         openReplica(groupId, record, createLog(record), trusted);

@@ -50,7 +50,7 @@ final class SplitHandover {
         long logId = context.log().getLogId();
         return index > recoveredIndex
                 || (index > lastIndexAtOpening && context.host().seal.provesCurrent(logId))
-                || context.host().newChildren.isFirstReplica(context.groupId(), logId);
+                || context.host().splitChildRegistry.isFirstReplica(context.groupId(), logId);
     }
 
     /** Tells the restart rule which of the children of {@code machine} are new, those that a copy has passed included. */
@@ -136,7 +136,7 @@ final class SplitHandover {
 
     private void reportIfNew(StateMachine.Split split) {
         if (isNewEntry(split.index())) {
-            context.host().newChildren.addNewGroup(split.childGroupId());
+            context.host().splitChildRegistry.addNewGroup(split.childGroupId());
         }
     }
 }

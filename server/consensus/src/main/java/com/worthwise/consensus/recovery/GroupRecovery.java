@@ -40,7 +40,7 @@ public final class GroupRecovery {
                 .thenCompose(directory -> {
                     Set<String> addresses = new TreeSet<>(directory.logAddresses());
                     addresses.add(host.environment.getAddress());
-                    return ClusterSurvey.surveyGroups(
+                    return ClusterStatusQuery.queryGroups(
                                     new ReplicaLister(host), addresses, Set.of(), directory.indexMemberships())
                             .thenCompose(groups -> groups.stream()
                                     .filter(group -> group.groupId() == groupId)

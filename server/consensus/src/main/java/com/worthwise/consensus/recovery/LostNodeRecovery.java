@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes a lost node from every group. Each round surveys the cluster and takes the next step for each group that
+ * Removes a lost node from every group. Each round queries the cluster and takes the next step for each group that
  * still has the node, so a failed step or an interrupted recovery is simply repeated. One round runs at a time.
  *
  * <p>A group with a majority of intact voters keeps its members: they skip the lost node in the restart rule, copy the
@@ -83,7 +83,7 @@ public final class LostNodeRecovery {
     }
 
     private CompletableFuture<RecoverLostNodeResponse> runRound() {
-        return ClusterSurvey.surveyGroups(lister, logAddresses, Set.of(lostAddress), recordedMemberships)
+        return ClusterStatusQuery.queryGroups(lister, logAddresses, Set.of(lostAddress), recordedMemberships)
                 .handle((groups, failure) -> {
                     if (failure == null) {
                         return advanceGroups(groups);

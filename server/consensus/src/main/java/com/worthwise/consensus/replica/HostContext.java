@@ -25,7 +25,7 @@ public final class HostContext {
     public final long processId;
 
     public final DiskTrust diskTrust;
-    public final NewChildren newChildren = new NewChildren();
+    public final SplitChildRegistry splitChildRegistry = new SplitChildRegistry();
     public final ConsensusMetrics metrics;
     public final IntSupplier replicaCount;
     public final AtomicLong retainedBytes;

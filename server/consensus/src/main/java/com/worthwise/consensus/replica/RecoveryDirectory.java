@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What the reachable nodes know about the cluster. An operator's recovery starts its survey from it.
+ * What the reachable nodes know about the cluster. An operator's recovery starts its status query from it.
  *
  * @param logAddresses the known log nodes, whose replicas name any others
  * @param partitionMemberships the records of all reachable controller replicas, so a partition can occur several times

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 /** The latest report of each node about one group, this node's own included, and what follows from them. */
 public final class MemberReports {
     /** Whether the local replica belongs to the group. */
-    public enum Standing {
+    public enum MembershipStatus {
         MEMBER,
         /** It was a member, and a later committed membership lacks it. */
         REMOVED,
@@ -142,9 +142,9 @@ public final class MemberReports {
                         membership, address -> hasReport(address) && filter.test(getReport(address))));
     }
 
-    public Standing getStanding() {
+    public MembershipStatus getMembershipStatus() {
         if (listCurrentMemberships().stream().anyMatch(membership -> Memberships.isMember(membership, self))) {
-            return Standing.MEMBER;
+            return MembershipStatus.MEMBER;
         }
         MembershipRecord newest = getNewestCommittedMembership();
         List<MembershipRecord> known = Memberships.listReported(reportsByAddress.values());
@@ -152,9 +152,9 @@ public final class MemberReports {
         if (known.stream()
                 .anyMatch(membership -> Memberships.isMember(membership, self)
                         && Positions.isAfter(newest.getPosition(), membership.getPosition()))) {
-            return Standing.REMOVED;
+            return MembershipStatus.REMOVED;
         }
-        return hasLeader() ? Standing.NEVER_ADDED : Standing.UNKNOWN;
+        return hasLeader() ? MembershipStatus.NEVER_ADDED : MembershipStatus.UNKNOWN;
     }
 
     /** Returns the node with the most up-to-date log: this one if it ties. */

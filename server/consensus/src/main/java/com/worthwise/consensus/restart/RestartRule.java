@@ -44,7 +44,7 @@ public final class RestartRule {
     private final Set<String> lostAddresses;
     private final MemberReports reports;
     private final FenceWitness fenceWitness;
-    private final MemberSurvey survey;
+    private final MemberStatusQuery statusQuery;
     private final MembershipEvidence evidence;
     private final Consumer<MemberReports> resultListener;
     private final long startMillis;
@@ -71,7 +71,7 @@ public final class RestartRule {
         this.lostAddresses = lostAddresses;
         this.resultListener = resultListener;
         this.evidence = new MembershipEvidence(context, reports);
-        this.survey = new MemberSurvey(context, reports, true, this::evaluateReports);
+        this.statusQuery = new MemberStatusQuery(context, reports, true, this::evaluateReports);
     }
 
     public void start() {
@@ -80,12 +80,12 @@ public final class RestartRule {
 
     public void cancelRule() {
         finished = true;
-        survey.cancelSurvey();
+        statusQuery.cancelQuery();
     }
 
     public void addHints(List<String> addresses) {
         reports.addHints(addresses);
-        survey.askNewAddresses();
+        statusQuery.askNewAddresses();
     }
 
     /** Returns true if voters have been silent for so long that the replica would have skipped them if it could. */
@@ -121,15 +121,16 @@ public final class RestartRule {
                 reports.addHints(context.host().soleVoterGuard.listSeedAddresses());
                 reports.addHints(context.host().soleVoterGuard.listReplicaAddresses());
             }
-            survey.startRound();
+            statusQuery.startRound();
             context.loop().schedule(RETRY_POLICY.getDelay(roundNumber), () -> runRound(roundNumber + 1));
             evaluateReports();
         }
     }
 
     private void evaluateReports() {
-        MemberReports.Standing standing = reports.getStanding();
-        if (standing == MemberReports.Standing.REMOVED || standing == MemberReports.Standing.NEVER_ADDED) {
+        MemberReports.MembershipStatus membershipStatus = reports.getMembershipStatus();
+        if (membershipStatus == MemberReports.MembershipStatus.REMOVED
+                || membershipStatus == MemberReports.MembershipStatus.NEVER_ADDED) {
             finishRule();
             return;
         }
@@ -156,7 +157,7 @@ public final class RestartRule {
         if (founding) {
             context.log().installSnapshot(Memberships.createFirstSnapshot(initialMembers, 0));
         }
-        if (founding || standing == MemberReports.Standing.MEMBER) {
+        if (founding || membershipStatus == MemberReports.MembershipStatus.MEMBER) {
             if (!missingAddresses.isEmpty()) {
                 LOGGER.info("starting without a report of {}: {}", missingAddresses, context.describeReplica());
             }
@@ -201,7 +202,7 @@ public final class RestartRule {
         return (addresses.size() == 1 && reports.getMinVoterCount(addresses.getFirst()) >= MIN_VOTER_COUNT_TO_SKIP)
                 || host.seal.provesCurrent(logId)
                 || fenceWitness.isOwnSealConfirmed(reports)
-                || host.newChildren.isFirstReplica(context.groupId(), logId)
+                || host.splitChildRegistry.isFirstReplica(context.groupId(), logId)
                 || addresses.stream().allMatch(this::isFenced)
                 || reports.listUnrevokedFences().stream().anyMatch(this::isReportedByAllWitnesses);
     }

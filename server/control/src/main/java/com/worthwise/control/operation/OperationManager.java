@@ -7,7 +7,7 @@ import com.worthwise.control.message.SweepProgress;
 import com.worthwise.control.partition.ClusterObserver;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
 import com.worthwise.control.planner.Step;
-import com.worthwise.control.planner.Subject;
+import com.worthwise.control.planner.StepTarget;
 import com.worthwise.control.state.ControllerState;
 import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.Keys;
@@ -201,8 +201,8 @@ public final class OperationManager {
         return splits;
     }
 
-    public Set<Subject> listUnsplittableSubjects() {
-        return splitBackoff.listSubjects();
+    public Set<StepTarget> listUnsplittableStepTargets() {
+        return splitBackoff.listStepTargets();
     }
 
     private CompletableFuture<OperationStatus> startOperation(OperationRecord.Builder record) {

@@ -88,15 +88,15 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
         for (ShardDescriptor shard : partition.getBackfillShardsList()) {
             for (String address : Transitions.listAddresses(shard.getReplicasList())) {
                 TrackedNode node = registry.findNode(address);
-                String subject = "node " + registry.getName(address);
+                String nodeLabel = "node " + registry.getName(address);
                 if (node == null || !registry.getHealth(address).isUp()) {
-                    return subject + " is down";
+                    return nodeLabel + " is down";
                 }
                 if (!node.traffic.getModelMismatch().isEmpty()) {
-                    return subject + " reports a " + node.traffic.getModelMismatch();
+                    return nodeLabel + " reports a " + node.traffic.getModelMismatch();
                 }
                 if (node.traffic.getEmbedderFailing()) {
-                    return "the embedder calls of " + subject + " fail, and its log names the cause";
+                    return "the embedder calls of " + nodeLabel + " fail, and its log names the cause";
                 }
             }
         }

@@ -54,21 +54,21 @@ record ReembeddingChecks(ClusterObserver cluster, StartOperationRequest.Reembedd
                             .isUp()) {
                 continue;
             }
-            String subject = "node " + node.descriptor.getName();
+            String nodeLabel = "node " + node.descriptor.getName();
             Optional<String> configured = node.models.stream()
                     .filter(model -> model.getEmbedder().equals(embedder))
                     .map(ReembeddingChecks::describeModel)
                     .findFirst();
             if (configured.isEmpty()) {
-                return subject + " has no embedder " + EmbedderNames.formatName(embedder) + ": set "
+                return nodeLabel + " has no embedder " + EmbedderNames.formatName(embedder) + ": set "
                         + EmbedderNames.formatKey(embedder, "document_url")
                         + " on every node, and restart them one at a time";
             }
             if (expected.isEmpty()) {
                 expected = List.of(configured.get());
-                source = subject + " has ";
+                source = nodeLabel + " has ";
             } else if (!expected.contains(configured.get())) {
-                return subject + " has " + configured.get() + ", but " + source + expected.getFirst();
+                return nodeLabel + " has " + configured.get() + ", but " + source + expected.getFirst();
             }
         }
         return null;

@@ -1,6 +1,6 @@
 package com.worthwise.control.operation;
 
-import com.worthwise.control.planner.Subject;
+import com.worthwise.control.planner.StepTarget;
 import com.worthwise.control.state.LeaderContext;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,18 +12,18 @@ final class SplitBackoff {
     private static final long DELAY_MILLIS = 60_000;
 
     private final LeaderContext context;
-    private final Map<Subject, Long> retryMillisBySubject = new HashMap<>();
+    private final Map<StepTarget, Long> retryMillisByStepTarget = new HashMap<>();
 
     SplitBackoff(LeaderContext context) {
         this.context = context;
     }
 
-    void deferSubject(Subject subject) {
-        retryMillisBySubject.put(subject, context.getNowMillis() + DELAY_MILLIS);
+    void deferStepTarget(StepTarget stepTarget) {
+        retryMillisByStepTarget.put(stepTarget, context.getNowMillis() + DELAY_MILLIS);
     }
 
-    Set<Subject> listSubjects() {
-        retryMillisBySubject.values().removeIf(retryMillis -> retryMillis <= context.getNowMillis());
-        return new HashSet<>(retryMillisBySubject.keySet());
+    Set<StepTarget> listStepTargets() {
+        retryMillisByStepTarget.values().removeIf(retryMillis -> retryMillis <= context.getNowMillis());
+        return new HashSet<>(retryMillisByStepTarget.keySet());
     }
 }

@@ -9,7 +9,7 @@ import com.worthwise.control.partition.ClusterObserver;
 import com.worthwise.control.partition.ReplicaLimits;
 import com.worthwise.control.partition.TrackedPartition;
 import com.worthwise.control.planner.ClusterView.PendingSplit;
-import com.worthwise.control.planner.Subject;
+import com.worthwise.control.planner.StepTarget;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
@@ -57,11 +57,12 @@ final class SplitOperation extends Operation {
         try {
             SplitProgress saved = getSavedRecord().getSplit();
             if (saved.getSplitKeysCount() == 0) {
-                return List.of(new PendingSplit(getSubject(saved.getRange().getStartKey()), store, ByteString.EMPTY));
+                return List.of(
+                        new PendingSplit(getStepTarget(saved.getRange().getStartKey()), store, ByteString.EMPTY));
             }
             return saved.getSplitKeysList().stream()
                     .filter(key -> !isBoundary(key))
-                    .map(key -> new PendingSplit(getSubject(key), store, key))
+                    .map(key -> new PendingSplit(getStepTarget(key), store, key))
                     .toList();
         } catch (RpcException _) {
             // The partition has not reported yet, so the planner could not act on it either.
@@ -158,16 +159,16 @@ final class SplitOperation extends Operation {
 
     private void failSplit(String detail) {
         if (record.getAutomatic()) {
-            listPendingSplits().forEach(split -> backoff.deferSubject(split.subject()));
+            listPendingSplits().forEach(split -> backoff.deferStepTarget(split.stepTarget()));
         }
         finishOperation(OperationStatus.State.FAILED, detail);
     }
 
-    private Subject getSubject(ByteString key) {
+    private StepTarget getStepTarget(ByteString key) {
         long partitionId = cluster.partitions().getPartition(key).partitionId;
         return store == Role.LOG
-                ? Subject.ofGroup(partitionId)
-                : Subject.ofShard(partitionId, cluster.getShard(store, key));
+                ? StepTarget.ofGroup(partitionId)
+                : StepTarget.ofShard(partitionId, cluster.getShard(store, key));
     }
 
     private boolean isBoundary(ByteString key) {
@@ -210,21 +211,21 @@ final class SplitOperation extends Operation {
                 progress += measureProgress(role, key, activities);
             }
         }
-        Subject subject = getSubject(
+        StepTarget stepTarget = getStepTarget(
                 splitKeys.stream().filter(key -> !isBoundary(key)).findFirst().orElseThrow());
         record.getStatusBuilder()
-                .setShardId(store == Role.LOG ? subject.partitionId() : subject.shardId())
+                .setShardId(store == Role.LOG ? stepTarget.partitionId() : stepTarget.shardId())
                 .setProgress(progress / (stores.size() * splitKeys.size()));
         if (!activities.isEmpty()) {
             setDetail(String.join("; ", activities));
         } else if (cluster.partitions()
-                        .getPartition(subject.partitionId())
+                        .getPartition(stepTarget.partitionId())
                         .getDescriptor()
                         .getTransitionsCount()
                 > 0) {
-            setDetail("waiting for the splits and moves in log partition " + subject.partitionId());
+            setDetail("waiting for the splits and moves in log partition " + stepTarget.partitionId());
         } else {
-            setDetail("splitting log partition " + subject.partitionId());
+            setDetail("splitting log partition " + stepTarget.partitionId());
         }
     }
 

@@ -62,7 +62,7 @@ public final class ShardChanges {
 
     public CompletableFuture<PartitionDescriptor> setOwner(Step.SetOwner step) {
         return changePartition(
-                step.subject().partitionId(),
+                step.stepTarget().partitionId(),
                 descriptor -> ShardTables.listAllShards(descriptor).contains(step.shard()),
                 ChangePartitionRequest.newBuilder()
                         .setSetOwner(ChangePartitionRequest.SetOwner.newBuilder()
@@ -108,7 +108,7 @@ public final class ShardChanges {
                 .forEach(replica -> confirmations.add(confirmState(replica, StoreReplicaStatus.State.SERVING)));
         return Futures.collectResults(confirmations)
                 .thenCompose(_ -> changePartition(
-                        step.subject().partitionId(),
+                        step.stepTarget().partitionId(),
                         descriptor -> hasTransition(descriptor, step.transition()),
                         ChangePartitionRequest.newBuilder()
                                 .setCommitTransitionId(step.transition().getTransitionId())));
@@ -116,7 +116,7 @@ public final class ShardChanges {
 
     public CompletableFuture<PartitionDescriptor> abortTransition(Step.AbortTransition step) {
         return changePartition(
-                step.subject().partitionId(),
+                step.stepTarget().partitionId(),
                 descriptor -> hasTransition(descriptor, step.transition()),
                 ChangePartitionRequest.newBuilder()
                         .setAbortTransitionId(step.transition().getTransitionId()));
@@ -126,14 +126,15 @@ public final class ShardChanges {
         // A parent that an earlier release recovered can have the range of a live child, with outdated rows.
         List<TrackedPartition> owners =
                 partitions.listPartitions(KeyRanges.createRange(step.splitKey(), ByteString.EMPTY));
-        if (!owners.isEmpty() && owners.getFirst().partitionId != step.subject().partitionId()) {
+        if (!owners.isEmpty()
+                && owners.getFirst().partitionId != step.stepTarget().partitionId()) {
             return CompletableFuture.failedFuture(new RpcException(
                     RpcStatus.REJECTED, "the split key belongs to partition " + owners.getFirst().partitionId));
         }
         List<Replica> childMembers = context.createReplicas(step.group().listAddresses());
         return context.allocateIds(1, partitions.getHighestKnownId())
                 .thenCompose(childId -> changePartition(
-                        step.subject().partitionId(),
+                        step.stepTarget().partitionId(),
                         descriptor -> KeyRanges.containsKey(descriptor.getRange(), step.splitKey()),
                         ChangePartitionRequest.newBuilder()
                                 .setSplitPartition(ChangePartitionRequest.SplitPartition.newBuilder()
@@ -221,7 +222,7 @@ public final class ShardChanges {
     private CompletableFuture<PartitionDescriptor> prepareTransition(
             Step step, ShardDescriptor source, List<ShardDescriptor> targets) {
         return changePartition(
-                step.subject().partitionId(),
+                step.stepTarget().partitionId(),
                 descriptor -> ShardTables.listAllShards(descriptor).contains(source),
                 ChangePartitionRequest.newBuilder()
                         .setPrepareTransition(ShardTransition.newBuilder()

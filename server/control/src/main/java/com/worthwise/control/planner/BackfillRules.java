@@ -19,7 +19,7 @@ final class BackfillRules {
     private BackfillRules() {}
 
     /** Counts the running copies of backfill shards against the copy capacity and the disks of their nodes. */
-    static void countCopies(Round round, PartitionView partition, Map<Long, ShardTransition> transitions) {
+    static void countCopies(PlanningRound round, PartitionView partition, Map<Long, ShardTransition> transitions) {
         for (ShardDescriptor shard : partition.descriptor().getBackfillShardsList()) {
             ShardTransition transition = transitions.get(shard.getShardId());
             if (transition != null) {
@@ -32,7 +32,7 @@ final class BackfillRules {
         }
     }
 
-    static void planSplits(Round round) {
+    static void planSplits(PlanningRound round) {
         for (PartitionView partition : round.view.partitions()) {
             if (!partition.group().leaderAddress().isEmpty()) {
                 partition.descriptor().getBackfillShardsList().forEach(shard -> planSplit(round, partition, shard));
@@ -40,13 +40,13 @@ final class BackfillRules {
         }
     }
 
-    private static void planSplit(Round round, PartitionView partition, ShardDescriptor shard) {
+    private static void planSplit(PlanningRound round, PartitionView partition, ShardDescriptor shard) {
         NodePool pool = round.getPool(Role.VECTOR);
-        Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
+        StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
         List<ShardDescriptor> currentShards =
                 ShardTables.findShards(partition.descriptor(), Role.VECTOR, shard.getRange());
         if (currentShards.size() < 2
-                || round.hasStep(subject)
+                || round.hasStep(stepTarget)
                 || Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
                 || shard.getReplicasList().stream()
                         .noneMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
@@ -70,6 +70,6 @@ final class BackfillRules {
             }
             parts.add(new Step.SplitPart(KeyRanges.intersectRanges(current.getRange(), shard.getRange()), addresses));
         }
-        round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
+        round.addShardStep(new Step.SplitShard(stepTarget, shard, parts), load);
     }
 }

@@ -25,12 +25,12 @@ final class BalanceRules {
     private static final long MIN_SIGNIFICANT_CHUNKS = 1_000_000;
     private static final int MANY_REPLICAS_COUNT = 32;
 
-    private final Round round;
+    private final PlanningRound round;
     private final NodePool pool;
     private final double meanReplicaCount;
     private final int toleratedCountDifference;
 
-    BalanceRules(Round round, NodePool pool) {
+    BalanceRules(PlanningRound round, NodePool pool) {
         this.round = round;
         this.pool = pool;
         toleratedCountDifference = pool.getToleratedCountDifference();
@@ -228,7 +228,7 @@ final class BalanceRules {
                     group.members().get(successorIndex));
         } else {
             round.addShardStep(
-                    new Step.SetOwner(set.getSubject(), shard, shard.getReplicas(successorIndex)), set.load());
+                    new Step.SetOwner(set.getStepTarget(), shard, shard.getReplicas(successorIndex)), set.load());
         }
     }
 

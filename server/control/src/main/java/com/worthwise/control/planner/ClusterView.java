@@ -16,9 +16,9 @@ import java.util.function.ToLongFunction;
  * What the controller observes at the start of a planning round.
  *
  * @param nodes the registered nodes. An address that is not among them counts as lost.
- * @param runningSteps steps whose effect the view may not show yet. Their subjects get no further step.
+ * @param runningSteps steps whose effect the view may not show yet. Their targets get no further step.
  * @param pendingSplits the boundaries that split operations wait for
- * @param unsplittableSubjects shards and partitions for which no split key was found recently
+ * @param unsplittableStepTargets shards and partitions for which no split key was found recently
  * @param nodeCountSettled false while nodes are being added or removed, when a split to spread shards would be premature
  * @param overloaded true if a gateway has recently refused requests for overload, which optional copies would worsen
  */
@@ -28,7 +28,7 @@ public record ClusterView(
         GroupView controller,
         List<Step> runningSteps,
         List<PendingSplit> pendingSplits,
-        Set<Subject> unsplittableSubjects,
+        Set<StepTarget> unsplittableStepTargets,
         boolean nodeCountSettled,
         boolean overloaded) {
 
@@ -234,5 +234,5 @@ public record ClusterView(
     }
 
     /** A shard or partition that is to be split at {@code splitKey}, which is empty while it is being chosen. */
-    public record PendingSplit(Subject subject, Role store, ByteString splitKey) {}
+    public record PendingSplit(StepTarget stepTarget, Role store, ByteString splitKey) {}
 }

@@ -33,7 +33,7 @@ final class ExchangeRules {
     /** The nodes with which a round tries to pair one node, which bounds its work. */
     private static final int MAX_PARTNER_COUNT = 16;
 
-    private final Round round;
+    private final PlanningRound round;
     private final NodePool pool;
     private final double meanMicrosPerSecond;
     private final double toleranceMicrosPerSecond;
@@ -81,7 +81,7 @@ final class ExchangeRules {
         }
     }
 
-    ExchangeRules(Round round, NodePool pool) {
+    ExchangeRules(PlanningRound round, NodePool pool) {
         this.round = round;
         this.pool = pool;
         meanMicrosPerSecond = pool.computeMean(Measure.TIME::measureNode);

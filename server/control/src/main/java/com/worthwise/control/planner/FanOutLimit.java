@@ -14,13 +14,13 @@ final class FanOutLimit {
     /** Up to this many nodes get two replicas each, which costs little and spares a later round of splits. */
     private static final int SMALL_NODE_COUNT = 6;
 
-    private final Round round;
+    private final PlanningRound round;
     private final NodePool pool;
     private final int maxShardCount;
     private final Map<ByteString, Integer> addedCountsByWorkspace = new HashMap<>();
 
     /** A workspace may have {@code replicasPerNode} replicas on the mean node. */
-    FanOutLimit(Round round, NodePool pool, int replicasPerNode) {
+    FanOutLimit(PlanningRound round, NodePool pool, int replicasPerNode) {
         int nodeCount = pool.getRetainedNodeCount();
         int replicaCount = (nodeCount <= SMALL_NODE_COUNT ? 2 : replicasPerNode) * nodeCount;
         maxShardCount = Math.max(2, Math.ceilDiv(replicaCount, PlannerLimits.getReplicationFactor(pool.role)));

@@ -21,14 +21,14 @@ final class GroupRules {
 
     private GroupRules() {}
 
-    static void planGroups(Round round) {
+    static void planGroups(PlanningRound round) {
         planGroup(round, round.view.controller());
         round.view.partitions().forEach(partition -> planGroup(round, partition.group()));
     }
 
     /** Adds a learner, and counts the move that follows from it. */
-    static void addLearner(Round round, GroupView group, String address, String reason) {
-        round.addStep(new Step.AddLearner(Subject.ofGroup(group.groupId()), group, address, reason));
+    static void addLearner(PlanningRound round, GroupView group, String address, String reason) {
+        round.addStep(new Step.AddLearner(StepTarget.ofGroup(group.groupId()), group, address, reason));
         if (group.groupId() != CONTROLLER_GROUP_ID) {
             NodePool pool = round.getGroupPool(group);
             pool.countReplica(address, 1, round.getGroupLoad(group));
@@ -36,15 +36,15 @@ final class GroupRules {
         }
     }
 
-    static void changeMembership(Round round, GroupView group, Action action, MemberView member) {
-        round.addStep(new Step.ChangeMembership(Subject.ofGroup(group.groupId()), group, action, member.replica()));
+    static void changeMembership(PlanningRound round, GroupView group, Action action, MemberView member) {
+        round.addStep(new Step.ChangeMembership(StepTarget.ofGroup(group.groupId()), group, action, member.replica()));
         if (action == Action.TRANSFER_LEADERSHIP && group.groupId() != CONTROLLER_GROUP_ID) {
             round.getPool(Role.LOG).countLeader(group.leaderAddress(), -1, ReplicaLoad.EMPTY);
             round.getPool(Role.LOG).countLeader(member.getAddress(), 1, ReplicaLoad.EMPTY);
         }
     }
 
-    private static void planGroup(Round round, GroupView group) {
+    private static void planGroup(PlanningRound round, GroupView group) {
         NodePool pool = round.getGroupPool(group);
         List<MemberView> voters =
                 group.members().stream().filter(member -> !member.learner()).toList();
@@ -53,7 +53,7 @@ final class GroupRules {
             round.groups.recordLeavingMember(group.groupId(), leaving.getAddress());
             pool.countReplica(leaving.getAddress(), -1, round.getGroupLoad(group));
         }
-        if (group.leaderAddress().isEmpty() || round.hasStep(Subject.ofGroup(group.groupId()))) {
+        if (group.leaderAddress().isEmpty() || round.hasStep(StepTarget.ofGroup(group.groupId()))) {
             return;
         }
         MemberView successor = pool.getHealth(group.leaderAddress()) != Health.SLOW
@@ -79,10 +79,11 @@ final class GroupRules {
     }
 
     /** Returns the voter that is removed when the running move ends, or null if the group has no member too many. */
-    private static @Nullable MemberView chooseLeavingVoter(Round round, GroupView group, List<MemberView> voters) {
+    private static @Nullable MemberView chooseLeavingVoter(
+            PlanningRound round, GroupView group, List<MemberView> voters) {
         NodePool pool = round.getGroupPool(group);
         List<String> addresses = new ArrayList<>(group.listAddresses());
-        if (round.findStep(Subject.ofGroup(group.groupId())) instanceof Step.AddLearner step
+        if (round.findStep(StepTarget.ofGroup(group.groupId())) instanceof Step.AddLearner step
                 && !addresses.contains(step.address())) {
             addresses.add(step.address());
         }
@@ -106,7 +107,7 @@ final class GroupRules {
                 .orElse(null);
     }
 
-    private static void removeVoter(Round round, GroupView group, List<MemberView> voters, MemberView leaving) {
+    private static void removeVoter(PlanningRound round, GroupView group, List<MemberView> voters, MemberView leaving) {
         NodePool pool = round.getGroupPool(group);
         List<MemberView> healthyOthers = voters.stream()
                 .filter(voter -> !voter.equals(leaving)
@@ -133,7 +134,7 @@ final class GroupRules {
                 .ifPresent(successor -> changeMembership(round, group, Action.TRANSFER_LEADERSHIP, successor));
     }
 
-    private static void planLearner(Round round, GroupView group, List<MemberView> voters, MemberView learner) {
+    private static void planLearner(PlanningRound round, GroupView group, List<MemberView> voters, MemberView learner) {
         NodePool pool = round.getGroupPool(group);
         boolean anyVoterDown = voters.stream()
                 .anyMatch(voter -> !pool.getHealth(voter.getAddress()).isUp());
@@ -153,7 +154,7 @@ final class GroupRules {
         }
     }
 
-    private static void planRepair(Round round, GroupView group) {
+    private static void planRepair(PlanningRound round, GroupView group) {
         NodePool pool = round.getGroupPool(group);
         List<String> addresses = group.listAddresses();
         List<String> retained = addresses.stream().filter(pool::isRetained).toList();
@@ -178,7 +179,7 @@ final class GroupRules {
     }
 
     /** The controller group is not balanced, but it follows the failure domains as partitions do. */
-    private static void planControllerDomains(Round round, GroupView group) {
+    private static void planControllerDomains(PlanningRound round, GroupView group) {
         NodePool pool = round.getGroupPool(group);
         List<String> addresses = group.listAddresses();
         if (addresses.stream().anyMatch(address -> pool.isDomainOverused(address, addresses))

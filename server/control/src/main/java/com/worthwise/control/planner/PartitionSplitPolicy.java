@@ -15,7 +15,7 @@ final class PartitionSplitPolicy {
 
     private PartitionSplitPolicy() {}
 
-    static Optional<Step.StartSplit> proposeSplit(Round round, ReplicaSet set) {
+    static Optional<Step.StartSplit> proposeSplit(PlanningRound round, ReplicaSet set) {
         return checkLimits(set, round.limits).filter(_ -> !hasUrgentShardWork(round, set.partition()));
     }
 
@@ -30,7 +30,7 @@ final class PartitionSplitPolicy {
                 && partition.busiestWorkspaceWritesPerSecond() > limits.hotWorkspaceWritesPerSecond()
                 && KeyRanges.containsKey(set.getRange(), partition.busiestWorkspaceKey())) {
             return Optional.of(new Step.StartSplit(
-                    set.getSubject(),
+                    set.getStepTarget(),
                     Role.LOG,
                     set.getRange(),
                     partition.busiestWorkspaceKey(),
@@ -55,7 +55,7 @@ final class PartitionSplitPolicy {
      * A partition split copies a shard of each store, possibly without dividing its data, and a shard has one transition
      * at a time. So it yields to imports and to the splits by size and load. See journal/placement-by-load.md.
      */
-    private static boolean hasUrgentShardWork(Round round, PartitionView partition) {
+    private static boolean hasUrgentShardWork(PlanningRound round, PartitionView partition) {
         // An import adds several chunks with each write, and edits add a fraction of one.
         double importChunksPerSecond = Math.max(MIN_IMPORT_CHUNKS_PER_SECOND, partition.writesPerSecond());
         return partition.descriptor().getTransitionsCount() > 0

@@ -23,10 +23,10 @@ import java.util.TreeMap;
  * moves. So following them cannot oscillate.
  */
 final class PlacementGroups {
-    private final Round round;
+    private final PlanningRound round;
     private final Map<Long, String> leavingAddressesByPartitionId = new HashMap<>();
 
-    PlacementGroups(Round round) {
+    PlacementGroups(PlanningRound round) {
         this.round = round;
     }
 
@@ -79,7 +79,7 @@ final class PlacementGroups {
 
     private List<String> listMembers(PartitionView partition) {
         List<String> addresses = new ArrayList<>(partition.group().listAddresses());
-        if (round.findStep(Subject.ofGroup(partition.getPartitionId())) instanceof Step.AddLearner step) {
+        if (round.findStep(StepTarget.ofGroup(partition.getPartitionId())) instanceof Step.AddLearner step) {
             addresses.add(step.address());
         }
         addresses.remove(leavingAddressesByPartitionId.get(partition.getPartitionId()));
@@ -99,7 +99,7 @@ final class PlacementGroups {
             }
             ShardTransition transition = transitions.get(shard.getShardId());
             List<Replica> replicas = (transition == null ? shard : transition.getTargets(0)).getReplicasList();
-            if (round.findStep(Subject.ofShard(partition.getPartitionId(), shard)) instanceof Step.MoveShard move) {
+            if (round.findStep(StepTarget.ofShard(partition.getPartitionId(), shard)) instanceof Step.MoveShard move) {
                 replicas = move.keptReplicas();
                 move.newAddresses().forEach(address -> replicaCounts.merge(address, 1, Integer::sum));
             }

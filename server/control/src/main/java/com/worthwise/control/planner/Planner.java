@@ -14,9 +14,9 @@ public final class Planner {
 
     private Planner() {}
 
-    /** Returns at most one step for each subject, and none for the subjects of the running steps. */
+    /** Returns at most one step for each target, and none for the targets of the running steps. */
     public static Plan planSteps(ClusterView view, PlannerLimits limits) {
-        Round round = new Round(view, limits);
+        PlanningRound round = new PlanningRound(view, limits);
         GroupRules.planGroups(round);
         ShardRules.planShards(round);
         SplitRules.planPendingSplits(round);

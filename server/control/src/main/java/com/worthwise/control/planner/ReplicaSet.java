@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param shard null for a partition
  */
 record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List<String> addresses, ReplicaLoad load) {
-    Subject getSubject() {
-        return new Subject(partition.getPartitionId(), shard == null ? 0 : shard.getShardId());
+    StepTarget getStepTarget() {
+        return new StepTarget(partition.getPartitionId(), shard == null ? 0 : shard.getShardId());
     }
 
     KeyRange getRange() {
@@ -44,7 +44,7 @@ record ReplicaSet(PartitionView partition, @Nullable ShardDescriptor shard, List
 
     Step.StartSplit createSplit(int partCount, double workShare, String reason) {
         return new Step.StartSplit(
-                getSubject(),
+                getStepTarget(),
                 shard == null ? Role.LOG : shard.getStore(),
                 getRange(),
                 ByteString.EMPTY,

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardRules {
     private ShardRules() {}
 
-    static void planShards(Round round) {
+    static void planShards(PlanningRound round) {
         for (PartitionView partition : round.view.partitions()) {
             if (partition.group().leaderAddress().isEmpty()) {
                 continue;
@@ -30,25 +30,25 @@ final class ShardRules {
             List<ShardDescriptor> shards = new ArrayList<>(ShardTables.listAllShards(partition.descriptor()));
             shards.sort(Comparator.comparing(shard -> !StoreTrait.SCANS.appliesTo(shard.getStore())));
             for (ShardDescriptor shard : shards) {
-                Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
-                if (!round.hasStep(subject) && StoreTrait.OWNER.appliesTo(shard.getStore())) {
-                    planOwnerFailover(round, partition, shard, subject);
+                StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
+                if (!round.hasStep(stepTarget) && StoreTrait.OWNER.appliesTo(shard.getStore())) {
+                    planOwnerFailover(round, partition, shard, stepTarget);
                 }
-                if (round.hasStep(subject)) {
+                if (round.hasStep(stepTarget)) {
                     continue;
                 }
                 ShardTransition transition = transitions.get(shard.getShardId());
                 if (transition != null) {
                     planTransition(round, partition, shard, transition);
                 } else {
-                    planRepair(round, partition, shard, subject);
+                    planRepair(round, partition, shard, stepTarget);
                 }
             }
         }
     }
 
     private static void planOwnerFailover(
-            Round round, PartitionView partition, ShardDescriptor shard, Subject subject) {
+            PlanningRound round, PartitionView partition, ShardDescriptor shard, StepTarget stepTarget) {
         NodePool pool = round.getPool(shard.getStore());
         ReplicaView owner = partition.replicas().get(shard.getOwnerReplicaId());
         boolean catchingUp = owner != null
@@ -62,19 +62,19 @@ final class ShardRules {
                 .filter(replica -> partition.hasState(replica, State.SERVING))
                 .findFirst()
                 .ifPresent(successor -> round.addShardStep(
-                        new Step.SetOwner(subject, shard, successor), ReplicaLoad.ofShard(partition, shard)));
+                        new Step.SetOwner(stepTarget, shard, successor), ReplicaLoad.ofShard(partition, shard)));
     }
 
     private static void planTransition(
-            Round round, PartitionView partition, ShardDescriptor shard, ShardTransition transition) {
+            PlanningRound round, PartitionView partition, ShardDescriptor shard, ShardTransition transition) {
         NodePool pool = round.getPool(shard.getStore());
-        Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
+        StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
         List<Replica> newReplicas = Transitions.listNewReplicas(shard, transition);
         for (Replica replica : newReplicas) {
             String problem = findProblem(round, pool, partition, replica);
             if (problem != null) {
                 round.addStep(new Step.AbortTransition(
-                        subject, transition, "target " + replica.getAddress() + " " + problem));
+                        stepTarget, transition, "target " + replica.getAddress() + " " + problem));
                 return;
             }
         }
@@ -87,22 +87,23 @@ final class ShardRules {
                         .allMatch(replica -> pool.hasReturned(replica.getAddress())
                                 && (partition.hasState(replica, State.SERVING)
                                         || partition.hasState(replica, State.CATCHING_UP)))) {
-            round.addStep(new Step.AbortTransition(subject, transition, "the lost replica has returned"));
+            round.addStep(new Step.AbortTransition(stepTarget, transition, "the lost replica has returned"));
             return;
         }
         // A cut-over that retires a serving replica must not leave a failed one in its stead.
         boolean retiresServing = retired.stream().anyMatch(replica -> partition.hasState(replica, State.SERVING));
         List<Replica> mustServe = retiresServing ? oldReplicasByKept.getOrDefault(true, List.of()) : List.of();
         if (mustServe.stream().anyMatch(replica -> pool.getHealth(replica.getAddress()) == Health.LOST)) {
-            round.addStep(new Step.AbortTransition(subject, transition, "a replica that was to stay is lost"));
+            round.addStep(new Step.AbortTransition(stepTarget, transition, "a replica that was to stay is lost"));
         } else if (newReplicas.stream().allMatch(replica -> partition.hasState(replica, State.READY_FOR_CUT_OVER))
                 && mustServe.stream().allMatch(replica -> partition.hasState(replica, State.SERVING))) {
-            round.addStep(new Step.CommitTransition(subject, transition, newReplicas, mustServe));
+            round.addStep(new Step.CommitTransition(stepTarget, transition, newReplicas, mustServe));
         }
     }
 
     /** Returns why the new {@code replica} of a transition is given up, or null. */
-    private static @Nullable String findProblem(Round round, NodePool pool, PartitionView partition, Replica replica) {
+    private static @Nullable String findProblem(
+            PlanningRound round, NodePool pool, PartitionView partition, Replica replica) {
         if (pool.getHealth(replica.getAddress()).isPastRepairDelay()) {
             return "is lost";
         }
@@ -125,7 +126,8 @@ final class ShardRules {
                 : null;
     }
 
-    private static void planRepair(Round round, PartitionView partition, ShardDescriptor shard, Subject subject) {
+    private static void planRepair(
+            PlanningRound round, PartitionView partition, ShardDescriptor shard, StepTarget stepTarget) {
         NodePool pool = round.getPool(shard.getStore());
         List<Replica> kept = new ArrayList<>(shard.getReplicasList());
         kept.removeIf(replica -> !pool.isRetained(replica.getAddress()));
@@ -175,6 +177,6 @@ final class ShardRules {
                 : pool.getHealth(outgoing.getLast().getAddress()).isPastRepairDelay()
                         ? "a replica is lost"
                         : "a replica is draining";
-        round.addShardStep(new Step.MoveShard(subject, shard, kept, newAddresses, reason), load);
+        round.addShardStep(new Step.MoveShard(stepTarget, shard, kept, newAddresses, reason), load);
     }
 }

@@ -40,7 +40,7 @@ final class ShardSplitPolicy {
     /** Of all stores of a node, since they share its cores. */
     private final double meanNodeMicrosPerSecond;
 
-    ShardSplitPolicy(Round round, NodePool pool) {
+    ShardSplitPolicy(PlanningRound round, NodePool pool) {
         this.pool = pool;
         limits = round.limits;
         domainOutage = pool.hasDomainOutage();

@@ -44,10 +44,10 @@ final class SplitRules {
         return Math.clamp((long) Math.ceil(total / partLimit), 2, MAX_PART_COUNT);
     }
 
-    static void planPendingSplits(Round round) {
+    static void planPendingSplits(PlanningRound round) {
         Map<Long, List<PendingSplit>> splitsByPartitionId = round.view.pendingSplits().stream()
                 .filter(split -> !split.splitKey().isEmpty())
-                .collect(Collectors.groupingBy(split -> split.subject().partitionId()));
+                .collect(Collectors.groupingBy(split -> split.stepTarget().partitionId()));
         for (PartitionView partition : round.view.partitions()) {
             List<PendingSplit> splits = splitsByPartitionId.get(partition.getPartitionId());
             if (splits == null || partition.group().leaderAddress().isEmpty()) {
@@ -66,10 +66,11 @@ final class SplitRules {
     }
 
     /** Starts the splits that {@code policy} returns, up to one running split for each node of {@code pool}. */
-    static void startSplits(Round round, NodePool pool, Function<ReplicaSet, Optional<Step.StartSplit>> policy) {
+    static void startSplits(
+            PlanningRound round, NodePool pool, Function<ReplicaSet, Optional<Step.StartSplit>> policy) {
         long pendingCount = round.view.pendingSplits().stream()
                 .filter(split -> split.store() == pool.role)
-                .map(PendingSplit::subject)
+                .map(PendingSplit::stepTarget)
                 .distinct()
                 .count();
         pool.movableSets.stream()
@@ -79,9 +80,9 @@ final class SplitRules {
                 .forEach(round::addStep);
     }
 
-    static boolean isSplittable(Round round, ReplicaSet set) {
+    static boolean isSplittable(PlanningRound round, ReplicaSet set) {
         return round.isIdle(set)
-                && !round.view.unsplittableSubjects().contains(set.getSubject())
+                && !round.view.unsplittableStepTargets().contains(set.getStepTarget())
                 && !isOneWorkspacePartition(set);
     }
 
@@ -109,23 +110,23 @@ final class SplitRules {
                 && !shard.getRange().getStartKey().equals(key);
     }
 
-    private static void planPartitionSplit(Round round, PartitionView partition, ByteString splitKey) {
+    private static void planPartitionSplit(PlanningRound round, PartitionView partition, ByteString splitKey) {
         GroupView group = partition.group();
         if (ShardTables.listAllShards(partition.descriptor()).stream().noneMatch(shard -> isDividedBy(shard, splitKey))
                 && partition.descriptor().getTransitionsCount() == 0
                 && !round.hasStepInPartition(group.groupId())
                 && group.members().size() <= PlannerLimits.getReplicationFactor(Role.LOG)
                 && group.members().stream().noneMatch(MemberView::learner)) {
-            round.addStep(new Step.SplitPartition(Subject.ofGroup(group.groupId()), group, splitKey));
+            round.addStep(new Step.SplitPartition(StepTarget.ofGroup(group.groupId()), group, splitKey));
         }
     }
 
     private static void planShardSplit(
-            Round round, PartitionView partition, ShardDescriptor shard, List<KeyRange> ranges) {
+            PlanningRound round, PartitionView partition, ShardDescriptor shard, List<KeyRange> ranges) {
         NodePool pool = round.getPool(shard.getStore());
-        Subject subject = Subject.ofShard(partition.getPartitionId(), shard);
-        if (round.hasStep(subject)
-                || round.findStep(Subject.ofGroup(subject.partitionId())) instanceof Step.SplitPartition
+        StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
+        if (round.hasStep(stepTarget)
+                || round.findStep(StepTarget.ofGroup(stepTarget.partitionId())) instanceof Step.SplitPartition
                 || Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
                 || shard.getReplicasList().stream()
                         .noneMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
@@ -143,7 +144,7 @@ final class SplitRules {
                         .mapToObj(index -> new Step.SplitPart(
                                 ranges.get(index), index % 2 == 0 ? addresses : addresses.reversed()))
                         .toList();
-                round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
+                round.addShardStep(new Step.SplitShard(stepTarget, shard, parts), load);
             }
             return;
         }
@@ -152,13 +153,13 @@ final class SplitRules {
         List<Step.SplitPart> parts = placeParts(pool, partition, load, ranges, dominatesLogNodes(round, partition));
         round.countShard(shard, 1, load);
         if (parts.size() == ranges.size()) {
-            round.addShardStep(new Step.SplitShard(subject, shard, parts), load);
+            round.addShardStep(new Step.SplitShard(stepTarget, shard, parts), load);
         }
     }
 
     /** A shard of whole workspaces that has grown with the rest of the cluster stays in its placement group. */
     private static boolean canSplitInPlace(
-            Round round, ShardDescriptor shard, ReplicaLoad load, List<KeyRange> ranges) {
+            PlanningRound round, ShardDescriptor shard, ReplicaLoad load, List<KeyRange> ranges) {
         NodePool pool = round.getPool(shard.getStore());
         boolean outgrown = load.chunkCount() > pool.getMaxChunkCount(shard.getRange())
                 || round.view.pendingSplits().stream()
@@ -176,7 +177,7 @@ final class SplitRules {
     }
 
     /** Returns true if the partition has, or an import may give it, more data than the mean log node. */
-    private static boolean dominatesLogNodes(Round round, PartitionView partition) {
+    private static boolean dominatesLogNodes(PlanningRound round, PartitionView partition) {
         NodePool pool = round.getPool(Role.LOG);
         return pool.isImporting()
                 || (double) round.getGroupLoad(partition.group()).chunkCount()

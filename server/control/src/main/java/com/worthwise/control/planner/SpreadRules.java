@@ -14,7 +14,7 @@ final class SpreadRules {
 
     private SpreadRules() {}
 
-    static void planSplits(Round round, NodePool pool) {
+    static void planSplits(PlanningRound round, NodePool pool) {
         long replicaCount = 0;
         int nodeCount = 0;
         for (NodeLoad load : pool.getLoads()) {
@@ -62,7 +62,7 @@ final class SpreadRules {
         }
     }
 
-    private static List<ReplicaSet> listLargestSets(Round round, NodePool pool, int maxCount) {
+    private static List<ReplicaSet> listLargestSets(PlanningRound round, NodePool pool, int maxCount) {
         return pool.movableSets.stream()
                 .filter(set ->
                         set.load().chunkCount() >= SplitRules.MIN_SPLIT_CHUNKS && SplitRules.isSplittable(round, set))

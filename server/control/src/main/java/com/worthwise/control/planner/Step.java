@@ -15,13 +15,13 @@ import java.util.List;
  * is outdated.
  */
 public sealed interface Step {
-    Subject subject();
+    StepTarget stepTarget();
 
-    record SetOwner(Subject subject, ShardDescriptor shard, Replica owner) implements Step {}
+    record SetOwner(StepTarget stepTarget, ShardDescriptor shard, Replica owner) implements Step {}
 
     /** Prepares a move or repair, after which {@code shard} has {@code keptReplicas} and one on each new address. */
     record MoveShard(
-            Subject subject,
+            StepTarget stepTarget,
             ShardDescriptor shard,
             List<Replica> keptReplicas,
             List<String> newAddresses,
@@ -32,21 +32,22 @@ public sealed interface Step {
     record SplitPart(KeyRange range, List<String> addresses) {}
 
     /** Prepares a split into {@code parts}, which are in key order. */
-    record SplitShard(Subject subject, ShardDescriptor shard, List<SplitPart> parts) implements Step {}
+    record SplitShard(StepTarget stepTarget, ShardDescriptor shard, List<SplitPart> parts) implements Step {}
 
     /** Cuts over, if {@code newReplicas} confirm that they are ready and {@code servingReplicas} that they serve. */
     record CommitTransition(
-            Subject subject, ShardTransition transition, List<Replica> newReplicas, List<Replica> servingReplicas)
+            StepTarget stepTarget, ShardTransition transition, List<Replica> newReplicas, List<Replica> servingReplicas)
             implements Step {}
 
-    record AbortTransition(Subject subject, ShardTransition transition, String reason) implements Step {}
+    record AbortTransition(StepTarget stepTarget, ShardTransition transition, String reason) implements Step {}
 
-    record SplitPartition(Subject subject, GroupView group, ByteString splitKey) implements Step {}
+    record SplitPartition(StepTarget stepTarget, GroupView group, ByteString splitKey) implements Step {}
 
-    record AddLearner(Subject subject, GroupView group, String address, String reason) implements Step {}
+    record AddLearner(StepTarget stepTarget, GroupView group, String address, String reason) implements Step {}
 
     /** Promotes a learner, removes a member or transfers leadership. */
-    record ChangeMembership(Subject subject, GroupView group, ChangeMembershipRequest.Action action, Replica replica)
+    record ChangeMembership(
+            StepTarget stepTarget, GroupView group, ChangeMembershipRequest.Action action, Replica replica)
             implements Step {}
 
     /**
@@ -55,7 +56,7 @@ public sealed interface Step {
      * @param workShare 0 for parts of equal size, up to 1 for parts of equal recent work
      */
     record StartSplit(
-            Subject subject,
+            StepTarget stepTarget,
             Role store,
             KeyRange range,
             ByteString workspaceKey,

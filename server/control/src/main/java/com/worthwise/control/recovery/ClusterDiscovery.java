@@ -59,7 +59,7 @@ public final class ClusterDiscovery {
     }
 
     CompletableFuture<Result> discoverCluster() {
-        return context.peerDiscovery().surveyNodes().thenCompose(peers -> {
+        return context.peerDiscovery().queryNodes().thenCompose(peers -> {
             Set<String> logAddresses = new TreeSet<>();
             addLogAddresses(peers.stream().map(PeerAddresses::getNode).toList(), logAddresses);
             return fetchKnownNodes(logAddresses).thenApply(known -> {

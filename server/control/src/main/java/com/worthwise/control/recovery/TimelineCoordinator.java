@@ -152,7 +152,7 @@ public final class TimelineCoordinator implements RecoveryAuthority {
             request.setSource(ReplacePartitionRequest.Source.BACKUP);
         }
         return context.peerDiscovery()
-                .surveyNodes()
+                .queryNodes()
                 .thenApply(this::requireNoForeignLogNode)
                 .thenCompose(peers -> callController(
                         ControlMethods.REPLACE_PARTITION,

@@ -156,7 +156,7 @@ final class PlannerHarness {
     }
 
     void requestSplit(Role store, ByteString key) {
-        splits.add(new PendingSplit(Subject.ofGroup(0), store, key));
+        splits.add(new PendingSplit(StepTarget.ofGroup(0), store, key));
     }
 
     ClusterView createView(List<Step> runningSteps) {
@@ -206,7 +206,7 @@ final class PlannerHarness {
 
     List<Step> runRound() {
         List<Step> steps = planSteps();
-        assertThat(steps.stream().map(Step::subject).toList()).doesNotHaveDuplicates();
+        assertThat(steps.stream().map(Step::stepTarget).toList()).doesNotHaveDuplicates();
         steps.forEach(this::applyStep);
         executedSteps.addAll(steps);
         model.advanceCopies();
@@ -247,7 +247,7 @@ final class PlannerHarness {
                 0);
     }
 
-    /** Returns {@code split} with its current subject, or null once its key is a boundary. */
+    /** Returns {@code split} with its current stepTarget, or null once its key is a boundary. */
     private PendingSplit locateSplit(PendingSplit split) {
         PartitionDescriptor partition = model.partitions.values().stream()
                 .map(candidate -> candidate.descriptor)
@@ -263,16 +263,17 @@ final class PlannerHarness {
                         .build());
         return shard.getRange().getStartKey().equals(split.splitKey())
                 ? null
-                : new PendingSplit(Subject.ofShard(partition.getPartitionId(), shard), split.store(), split.splitKey());
+                : new PendingSplit(
+                        StepTarget.ofShard(partition.getPartitionId(), shard), split.store(), split.splitKey());
     }
 
     private void applyStep(Step step) {
-        long partitionId = step.subject().partitionId();
+        long partitionId = step.stepTarget().partitionId();
         ClusterModel.Partition group = partitionId == 0 ? controller : model.partitions.get(partitionId);
         ChangePartitionRequest.Builder change = ChangePartitionRequest.newBuilder();
         ShardTransition.Builder transition = ShardTransition.newBuilder()
                 .setTransitionId(model.createId())
-                .setSourceShardId(step.subject().shardId());
+                .setSourceShardId(step.stepTarget().shardId());
         switch (step) {
             case Step.SetOwner owner ->
                 change.getSetOwnerBuilder()

@@ -113,7 +113,7 @@ class PlannerTest {
         IntStream.range(0, 20).forEach(_ -> harness.runRound());
         assertThat(harness.listExecuted(Step.CommitTransition.class))
                 .isNotEmpty()
-                .noneMatch(step -> step.subject().equals(move.subject()));
+                .noneMatch(step -> step.stepTarget().equals(move.stepTarget()));
     }
 
     @Test
@@ -229,7 +229,7 @@ class PlannerTest {
                 .singleElement()
                 .isInstanceOfSatisfying(
                         Step.StartSplit.class,
-                        step -> assertThat(step.subject().shardId()).isEqualTo(large.getShardId()));
+                        step -> assertThat(step.stepTarget().shardId()).isEqualTo(large.getShardId()));
     }
 
     @Test

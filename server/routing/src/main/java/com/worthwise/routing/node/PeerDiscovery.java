@@ -76,7 +76,7 @@ public final class PeerDiscovery {
     }
 
     /** Returns the answer of every reachable node on any timeline, in the order of their addresses. Never fails. */
-    public CompletableFuture<List<PeerAddresses>> surveyNodes() {
+    public CompletableFuture<List<PeerAddresses>> queryNodes() {
         long delayMillis =
                 Math.max(0, earliestSearchMillis - environment.getClock().getMonotonicMillis());
         Map<String, PeerAddresses> peersByAddress = new ConcurrentSkipListMap<>();
@@ -90,7 +90,7 @@ public final class PeerDiscovery {
         PartitionRoute route = new PartitionRoute(
                 partitionId, new ReplicaGroupClient(environment, List.of(address), () -> {}, _ -> false, _ -> false));
         return route.readPartition(CALL_TIMEOUT, NEW_PARTITION_TIMEOUT)
-                .thenAcceptBoth(surveyNodes(), (response, peers) -> {
+                .thenAcceptBoth(queryNodes(), (response, peers) -> {
                     PartitionLocation location = PartitionLocation.newBuilder()
                             .setPartitionId(partitionId)
                             .setEpoch(response.getPartition().getEpoch())

@@ -19,13 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Asks nodes for their replicas once, and then the members that those replicas name. */
-final class ClusterSurvey {
+final class ClusterStatusQuery {
     private final ReplicaLister lister;
     private final Set<String> visitedAddresses;
     private final Map<Long, MembershipRecord> recordedMemberships;
     private final Map<String, ReplicaSummaries> summariesByAddress = new ConcurrentSkipListMap<>();
 
-    private ClusterSurvey(
+    private ClusterStatusQuery(
             ReplicaLister lister, Set<String> excludedAddresses, Map<Long, MembershipRecord> recordedMemberships) {
         this.recordedMemberships = recordedMemberships;
         this.lister = lister;
@@ -38,12 +38,12 @@ final class ClusterSurvey {
      *
      * @param recordedMemberships by group ID; these groups are returned even without a reachable replica
      */
-    static CompletableFuture<List<GroupSummary>> surveyGroups(
+    static CompletableFuture<List<GroupSummary>> queryGroups(
             ReplicaLister lister,
             Collection<String> addresses,
             Set<String> excludedAddresses,
             Map<Long, MembershipRecord> recordedMemberships) {
-        return new ClusterSurvey(lister, excludedAddresses, recordedMemberships).askNodes(addresses);
+        return new ClusterStatusQuery(lister, excludedAddresses, recordedMemberships).askNodes(addresses);
     }
 
     private CompletableFuture<List<GroupSummary>> askNodes(Collection<String> addresses) {

@@ -12,7 +12,7 @@ import java.util.Set;
  * Collects {@link MemberReports} from every known node, and from the nodes that their reports name. Confined to the
  * replica's event loop.
  */
-public final class MemberSurvey {
+public final class MemberStatusQuery {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     public final MemberReports reports;
@@ -27,7 +27,8 @@ public final class MemberSurvey {
      * @param starting whether the replica asks under the restart rule
      * @param progressListener runs after each call ends, with or without a report
      */
-    public MemberSurvey(ReplicaContext context, MemberReports reports, boolean starting, Runnable progressListener) {
+    public MemberStatusQuery(
+            ReplicaContext context, MemberReports reports, boolean starting, Runnable progressListener) {
         this.context = context;
         this.reports = reports;
         this.progressListener = progressListener;
@@ -49,7 +50,7 @@ public final class MemberSurvey {
         return pendingAddresses.isEmpty();
     }
 
-    public void cancelSurvey() {
+    public void cancelQuery() {
         cancelled = true;
     }
 

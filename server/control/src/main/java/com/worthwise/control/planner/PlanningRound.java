@@ -22,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The working state of one planning round: the steps so far, and the load of each node once they have finished. */
-final class Round {
+final class PlanningRound {
     final ClusterView view;
     final PlannerLimits limits;
     final PlacementGroups groups = new PlacementGroups(this);
@@ -30,15 +30,15 @@ final class Round {
     final List<Planner.Optimization> optimizations = new ArrayList<>();
 
     private final Map<Role, NodePool> pools = new EnumMap<>(Role.class);
-    private final Map<Subject, Step> stepsBySubject = new HashMap<>();
+    private final Map<StepTarget, Step> stepsByStepTarget = new HashMap<>();
     private final Set<Long> partitionsWithSteps = new HashSet<>();
-    private final Set<Subject> splitSubjects = new HashSet<>();
+    private final Set<StepTarget> splitStepTargets = new HashSet<>();
     private final Map<Long, ReplicaLoad> loadsByGroupId = new HashMap<>();
     private final NodePool controllerPool;
     private final Map<String, Long> busyMicrosByAddress = new HashMap<>();
     private long visitCount;
 
-    Round(ClusterView view, PlannerLimits limits) {
+    PlanningRound(ClusterView view, PlannerLimits limits) {
         this.view = view;
         this.limits = limits;
         for (Role role : List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR)) {
@@ -46,8 +46,8 @@ final class Round {
         }
         int controllerVoterCount = VoterPlacement.countControllerVoters(view.nodes());
         controllerPool = new NodePool(Role.LOG, controllerVoterCount, view.nodes(), limits);
-        view.runningSteps().forEach(this::reserveSubject);
-        view.pendingSplits().forEach(split -> splitSubjects.add(split.subject()));
+        view.runningSteps().forEach(this::reserveStepTarget);
+        view.pendingSplits().forEach(split -> splitStepTargets.add(split.stepTarget()));
         view.partitions().forEach(this::countPartition);
     }
 
@@ -76,17 +76,17 @@ final class Round {
     /** Returns true if a split is about to change the shards or partitions of {@code role}. */
     boolean isSplitting(Role role) {
         return view.pendingSplits().stream().anyMatch(split -> split.store() == role || split.store() == Role.LOG)
-                || stepsBySubject.values().stream()
+                || stepsByStepTarget.values().stream()
                         .anyMatch(step -> step instanceof Step.StartSplit split && split.store() == role);
     }
 
-    boolean hasStep(Subject subject) {
-        return stepsBySubject.containsKey(subject);
+    boolean hasStep(StepTarget stepTarget) {
+        return stepsByStepTarget.containsKey(stepTarget);
     }
 
     @Nullable
-    Step findStep(Subject subject) {
-        return stepsBySubject.get(subject);
+    Step findStep(StepTarget stepTarget) {
+        return stepsByStepTarget.get(stepTarget);
     }
 
     boolean hasStepInPartition(long partitionId) {
@@ -96,15 +96,15 @@ final class Round {
     /** Returns true if an optional step may act on {@code set}: no other step does, and no split waits for it. */
     boolean isIdle(ReplicaSet set) {
         visitCount++;
-        Subject subject = set.getSubject();
-        return !hasStep(subject)
-                && !splitSubjects.contains(subject)
-                && !splitSubjects.contains(Subject.ofGroup(subject.partitionId()));
+        StepTarget stepTarget = set.getStepTarget();
+        return !hasStep(stepTarget)
+                && !splitStepTargets.contains(stepTarget)
+                && !splitStepTargets.contains(StepTarget.ofGroup(stepTarget.partitionId()));
     }
 
     void addStep(Step step) {
         steps.add(step);
-        reserveSubject(step);
+        reserveStepTarget(step);
     }
 
     /** Adds a step that changes where the replicas or the owner of a shard with {@code load} are. */
@@ -126,7 +126,7 @@ final class Round {
                 .filter(replica -> !replica.getAddress().equals(source.getAddress()))
                 .toList();
         addShardStep(
-                new Step.MoveShard(set.getSubject(), shard, kept, List.of(target.getAddress()), reason), set.load());
+                new Step.MoveShard(set.getStepTarget(), shard, kept, List.of(target.getAddress()), reason), set.load());
     }
 
     long getVisitCount() {
@@ -134,9 +134,9 @@ final class Round {
                 + pools.values().stream().mapToLong(NodePool::getVisitCount).sum();
     }
 
-    private void reserveSubject(Step step) {
-        stepsBySubject.put(step.subject(), step);
-        partitionsWithSteps.add(step.subject().partitionId());
+    private void reserveStepTarget(Step step) {
+        stepsByStepTarget.put(step.stepTarget(), step);
+        partitionsWithSteps.add(step.stepTarget().partitionId());
     }
 
     private void countPartition(PartitionView partition) {
@@ -173,7 +173,7 @@ final class Round {
                 continue;
             }
             countShard(shard, 1, load);
-            Step running = stepsBySubject.get(Subject.ofShard(partition.getPartitionId(), shard));
+            Step running = stepsByStepTarget.get(StepTarget.ofShard(partition.getPartitionId(), shard));
             if (running != null) {
                 countShardStep(running, load);
             } else if (shard.getReplicasList().stream()
@@ -198,7 +198,7 @@ final class Round {
                 pool.countCopies(addresses, List.of(member.getAddress()), group.sizeBytes());
             }
         }
-        Step running = stepsBySubject.get(Subject.ofGroup(group.groupId()));
+        Step running = stepsByStepTarget.get(StepTarget.ofGroup(group.groupId()));
         if (running instanceof Step.AddLearner step && !addresses.contains(step.address())) {
             pool.countReplica(step.address(), 1, load);
             pool.countCopies(addresses, List.of(step.address()), group.sizeBytes());

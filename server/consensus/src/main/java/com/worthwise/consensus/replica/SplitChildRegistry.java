@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Identifies the empty replicas that cannot have forgotten anything, because none preceded them on this node. Thread-safe. */
-public final class NewChildren {
+public final class SplitChildRegistry {
     private final Set<Long> newGroupIds = ConcurrentHashMap.newKeySet();
     private final Set<Long> firstLogIds = ConcurrentHashMap.newKeySet();
 
