@@ -49,7 +49,10 @@ public final class LogTables {
     public static final Table VERSIONS = new Table("versions", Table.Layout.QUEUE);
     public static final List<Table> ALL = List.of(ROWS, TEXTS, CHANGES, PURGES, CONTROL, VERSIONS);
 
+    /** The key of the base version in {@link #VERSIONS}. */
+    @SuppressWarnings("MutablePublicArray") // Database keys are arrays, and no caller writes to one.
     public static final byte[] VERSION_BASE_KEY = {0};
+
     public static final byte[] POSITION_KEY = "position".getBytes(StandardCharsets.US_ASCII);
     public static final byte[] PARTITION_KEY = "partition".getBytes(StandardCharsets.US_ASCII);
     /** The value is the latest BacklogSummary that this replica applied. */
