@@ -164,3 +164,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Refuted leads: gateway](refuted-leads-gateway.md)
 - [Refuted leads: the log](refuted-leads-log.md)
 - [Leads about the stores that needed no fix](refuted-leads-stores.md)
+- [Which test holds which rule](rules-and-their-tests.md)
+
+## Documentation
+
+- [A manual of half the length](short-manual.md)

@@ -29,7 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts this build on the data of a release, which {@code create-upgrade-fixture} wrote. */
+/**
+ * Starts this build on the data of a release, which {@code create-upgrade-fixture} wrote. Every document, tombstone, key and
+ * shard must be there, and the verification must be clean. The fixtures of {@code e4d6857} and {@code bf7e083} have keyword
+ * postings, and those of {@code bf7e083} have conditional, versioned and refused writes and restores to replay.
+ */
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/resources/upgrade").toAbsolutePath();
