@@ -147,6 +147,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A load generator that checks every response](benchmark-design.md)
 - [The production profile](production-profile.md)
 - [Steering by the scale model](scale-model.md)
+- [The scale model on nine machines](nine-machines.md)
 - [Bottlenecks on separate machines](cluster-bottlenecks.md)
 - [One hundred nodes on one machine](hundred-nodes.md)
 - [Comparing with PostgreSQL and OpenSearch](peer-comparison.md)

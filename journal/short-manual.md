@@ -1,6 +1,6 @@
 # A manual of half the length
 
-**Problem.** The README, the changelog and `docs/` had 64,800 words by `wc -w`, and the target is 32,000. About 27,000 described internals, which moved into
+**Problem.** The README, the changelog and `docs/` had 64,800 words by `wc -w`, and the target is 32,000. About 26,000 described internals, which moved into
 the `package-info.java` files. The reference pages had 33,400. They were already compressed, so shorter sentences would only have made them harder to read.
 
 **Decision.** A page keeps what most readers of its topic need, in whole sentences. A rare case moves to the place where its reader is when it occurs. Keeping
