@@ -54,6 +54,7 @@ final class KeywordScanner implements ShardScanner {
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
             List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis) {
+        shards.forEach(shard -> plan.context().selector().recordSearch(shard, plan.workspaceKey()));
         template = template.toBuilder()
                 .clearExcludedDocumentKeys()
                 .addAllExcludedDocumentKeys(excludedKeys)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A read goes to a replica in this node's failure domain, because traffic between zones is billed. Without one, or if
  * its node has many more reads in flight, a workspace keeps to one replica, which then has it in its cache. A workspace that
  * spans vector shards is scanned on the node with the fewest reads in flight instead: every replica holds its index, and each
- * search waits for its slowest shard. So is a {@link HotWorkspace}.
+ * search waits for its slowest shard. So is a {@link HotWorkspace}, in its vector and text shards.
  *
  * <p>A replica that refused or lagged is avoided until a probe finds it current, and a silent node until it answers
  * again. Once per {@link #PROBE_INTERVAL_MILLIS}, one read tries a silent node.
@@ -278,9 +278,10 @@ final class ReplicaSelector {
     }
 
     private int computeRotation(ShardDescriptor shard, ByteString workspaceKey) {
-        if (StoreTrait.SCANS.appliesTo(shard.getStore())
-                && (getShard(shard).hotWorkspace.isHot(workspaceKey)
-                        || !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
+        if ((StoreTrait.CHUNK_ROWS.appliesTo(shard.getStore())
+                        && getShard(shard).hotWorkspace.isHot(workspaceKey))
+                || (StoreTrait.SCANS.appliesTo(shard.getStore())
+                        && !KeyRanges.containsRange(shard.getRange(), Keys.getPrefixRange(workspaceKey)))) {
             return findLeastBusyRotation(shard);
         }
         // Shard ranges depend on the high bytes of the workspace's hash, so use its low bytes.

@@ -46,6 +46,18 @@ class ReplicaSelectorTest {
     }
 
     @Test
+    void spreadsAWorkspaceOverTheTextReplicasOnlyWhileItIsHot() {
+        ShardDescriptor shard = createShard(Role.TEXT, UPPER_HALF);
+        selector.recordSearch(shard, WORKSPACE_KEY);
+        assertThat(listFirstChoices(shard)).hasSize(1);
+
+        for (int count = 0; count < 100; count++) {
+            selector.recordSearch(shard, WORKSPACE_KEY);
+        }
+        assertThat(listFirstChoices(shard)).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
     void prefersTheNodeWithFewerReadsInFlightUntilTheySucceedOrFail() {
         CompletableFuture<String> succeeding = selector.trackRead(REPLICA_A, new CompletableFuture<>());
         CompletableFuture<String> failing = selector.trackRead(REPLICA_A, new CompletableFuture<>());
@@ -83,12 +95,19 @@ class ReplicaSelectorTest {
     }
 
     private List<String> listFirstChoices(KeyRange range) {
-        ShardDescriptor shard = ShardDescriptor.newBuilder()
-                .setStore(Role.VECTOR)
+        return listFirstChoices(createShard(Role.VECTOR, range));
+    }
+
+    private static ShardDescriptor createShard(Role store, KeyRange range) {
+        return ShardDescriptor.newBuilder()
+                .setStore(store)
                 .setRange(range)
                 .addReplicas(REPLICA_A)
                 .addReplicas(Replica.newBuilder().setReplicaId(2).setAddress("b"))
                 .build();
+    }
+
+    private List<String> listFirstChoices(ShardDescriptor shard) {
         return Stream.generate(() -> selector.orderReplicas(shard, WORKSPACE_KEY, latencies)
                         .getFirst()
                         .getAddress())
