@@ -69,11 +69,12 @@ export class History {
   readonly attempts: (Attempt & { operation: Operation; write: Write; document: DocumentHistory })[] = [];
   /** How the system divides each text, from any read of it. */
   readonly chunksByText = new Map<string, Chunk[]>();
-  private readonly vectorsByText = new Map<string, number[]>();
+  private readonly vectorsByEmbedder = new Map<string, Map<string, number[]>>();
   private readonly writesByKey = new Map<string, Write>();
 
   constructor(readonly events: RecordEvent[]) {
-    for (const { text, vector } of this.getNotes("embedding")) this.vectorsByText.set(text, vector);
+    for (const { embedder = "default", text, vector } of this.getNotes("embedding"))
+      getOrCreate(this.vectorsByEmbedder, embedder, () => new Map()).set(text, vector);
     this.indexWrites();
     this.indexReads();
     this.indexWorkspaceDeletions();
@@ -103,10 +104,11 @@ export class History {
     return this.getWorkspace(workspaceId).getDocument(documentId);
   }
 
-  /** Returns the cosine similarity of the reference embeddings of two texts, or NaN if one is not in the record. */
-  computeScore(query: string, text: string): number {
-    const left = this.vectorsByText.get(query);
-    const right = this.vectorsByText.get(text);
+  /** Returns the cosine similarity of the reference embeddings of a search's query and `text`, or NaN if one is not in the record. */
+  computeScore({ request, body }: Answered<"search">, text: string): number {
+    const vectorsByText = this.vectorsByEmbedder.get(body.embedder ?? "default");
+    const left = vectorsByText?.get(request.search.query);
+    const right = vectorsByText?.get(text);
     if (!left || !right) return NaN;
     const product = left.reduce((sum, value, index) => sum + value * (right[index] ?? NaN), 0);
     return product / Math.hypot(...left) / Math.hypot(...right);

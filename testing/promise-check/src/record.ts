@@ -4,7 +4,12 @@ import { createInterface } from "node:readline";
 
 export type Scalar = string | number | boolean;
 export type Attributes = Record<string, Scalar | string[]>;
-export type Condition = Scalar | Scalar[] | Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
+export type Bounds = Partial<Record<"gt" | "gte" | "lt" | "lte", string | number>>;
+export type Condition = Scalar | Scalar[] | Bounds | { prefix: string } | { exists: boolean };
+/** `$not` has a filter, `$and` and `$or` have lists of filters, and any other member has a condition. */
+export interface Filter {
+  [name: string]: Condition | Filter | Filter[];
+}
 
 /** A write in the format of a batch operation. The `title` of each put and patch is unique and identifies it. */
 export interface Operation {
@@ -25,7 +30,10 @@ export interface SearchRequest {
   mode?: "vector" | "keyword" | "hybrid";
   max_hits_per_document?: number;
   principals?: string[];
-  filter?: Record<string, Condition>;
+  filter?: Filter;
+  phrases?: string[];
+  document_ids?: string[];
+  context_chunks?: number;
   min_version?: number;
   exact?: boolean;
   timeout_ms?: number;
@@ -58,12 +66,14 @@ export interface Hit extends Chunk {
   title: string;
   attributes: Attributes;
   score: number;
+  context?: { start_byte: number; text: string };
 }
 
 export interface Freshness {
   committed_version: number;
   searchable_version: number;
   lag_ms: number;
+  lag_is_lower_bound?: boolean;
   rejected_chunk_count?: number;
 }
 
@@ -103,12 +113,12 @@ export interface Endpoints {
   };
   get: { request: InWorkspace & { documentId: string }; body: Document };
   list: {
-    request: InWorkspace & { listingId: number; limit: number; cursor?: string };
+    request: InWorkspace & { listingId: number; limit: number; cursor?: string; filter?: Filter };
     body: { documents: ListEntry[]; next_cursor: string | null };
   };
   search: {
     request: InWorkspace & { search: SearchRequest };
-    body: { hits: Hit[]; freshness: Freshness; partial: boolean };
+    body: { hits: Hit[]; freshness: Freshness; partial: boolean; embedder?: string | null };
   };
   getWorkspace: { request: InWorkspace; body: { document_count: number; chunk_count: number; freshness: Freshness } };
   deleteWorkspace: { request: InWorkspace; body: Versioned };
@@ -147,13 +157,19 @@ export type ProbeName =
   | "erasure"
   | "rejected-chunks"
   | "keyword-ranking"
-  | "hybrid-matches";
+  | "hybrid-matches"
+  | "corpus"
+  | "throttling"
+  | "continuous-backup"
+  | "model-change"
+  | "certificate-reload";
 
 /** Events other than client requests. */
 export interface Notes {
-  run: { seed: number; nodes: string; settings: string[] };
+  /** `isExternal` is true if the run did not control the nodes, whose clocks can then differ. */
+  run: { seed: number; isExternal: boolean; skippedChecks: string[] };
   fault: { description: string; timeMs: number };
-  embedding: { text: string; vector: number[] };
+  embedding: { embedder?: string; text: string; vector: number[] };
   /** The embedder's document input count around writes that add no chunk. */
   embedderUsage: { countBefore: number; countAfter: number };
   /** A new workspace that got one-chunk puts, one request at a time, while the embedder was stalled. */
@@ -187,15 +203,22 @@ export class Recorder {
     this.appendEvent({ type, ...note });
   }
 
+  logFault(description: string): void {
+    const timeMs = performance.now();
+    console.log(`${(timeMs / 1000).toFixed(1).padStart(6)} s  ${description}`);
+    this.appendNote("fault", { description, timeMs });
+  }
+
   close(): void {
     closeSync(this.descriptor);
   }
 }
 
+/** Omits the requests of the probes, which no check reads. */
 export async function readRecord(path: string): Promise<RecordEvent[]> {
   const events: RecordEvent[] = [];
   for await (const line of createInterface({ input: createReadStream(path) })) {
-    events.push(JSON.parse(line));
+    if (!/^{"line":\d+,"type":"probeRequest"/.test(line)) events.push(JSON.parse(line));
   }
   return events;
 }

@@ -47,6 +47,23 @@ function getFailedChecks(editRecord: Edit): CheckName[] {
 
 /** For each check, edits of the valid record that it must reject. The type makes a check without an entry an error. */
 const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
+  corpus: { "a missing document": (record) => assign(record.corpus, { actual: { missing: ["page"] } }) },
+  throttling: { "a refused put with an effect": (record) => assign(record.throttling, { actual: false }) },
+  "continuous-backup": { "a differing record": (record) => assign(record.continuousBackup, { actual: ["page"] }) },
+  "model-change": { "the former model": (record) => assign(record.modelChange, { actual: "default" }) },
+  "certificate-reload": { "the former certificate": (record) => assign(record.certificate, { actual: "old" }) },
+  phrases: {
+    "a hit without the phrase": (record) => record.searchRestricted.body.hits.push(createHit(FIRST, 1)),
+    "another ending": (record) => assign(record.searchRestricted.request.search, { phrases: ["alph"] }),
+  },
+  "document-ids": {
+    "another document": (record) => assign(record.searchRestricted.request.search, { document_ids: [] }),
+  },
+  contexts: {
+    "no context": (record) => assign(record.searchRestricted.body.hits[0], { context: undefined }),
+    "the text of another version": (record) =>
+      assign(record.searchRestricted.body.hits[0]?.context, { text: SECOND.text }),
+  },
   "keyword-ranking": {
     "a common term before a rare one": (record) => assign(record.ranking, { actual: ["common", "rare"] }),
   },
@@ -134,6 +151,7 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
     "a missing document": (record) => record.listing.body.documents.pop(),
     "an old version": (record) => assign(record.listing.body.documents[0], { version: 10 }),
     "a deleted document": (record) => record.listing.body.documents.push(REMOVED),
+    "a document that fails the filter": (record) => assign(record.listing.request, { filter: { size: 2 } }),
     "a repeated document": (record) => record.listing.body.documents.push(SECOND),
   },
   "workspace-counts": { "an extra chunk": (record) => assign(record.counts.body, { chunk_count: 3 }) },
@@ -171,6 +189,11 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
   },
   readers: { "a revoked reader": (record) => assign(record.putSecond.request, { readers: ["user:ann"] }) },
   filters: {
+    "a negated match": (record) => assign(record.searchFirst.request.search, { filter: { $not: { size: 1 } } }),
+    "no matching alternative": (record) =>
+      assign(record.searchFirst.request.search, {
+        filter: { $or: [{ size: { prefix: "1" } }, { size: { exists: false } }] },
+      }),
     "a coerced type": (record) => assign(record.searchFirst.request.search, { filter: { size: "1" } }),
     "a missing attribute": (record) => assign(record.searchFirst.request.search, { filter: { age: { lt: 9 } } }),
   },
@@ -180,9 +203,11 @@ const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
   },
   scores: {
     "an inaccurate score": (record) => assign(record.searchFirst.body.hits[1], { score: 0.62 }),
+    "the scores of another model": (record) => assign(record.searchFirst.body, { embedder: "second" }),
     "ascending scores": (record) => record.searchFirst.body.hits.reverse(),
   },
   completeness: {
+    "a missing phrase match": (record) => record.searchRestricted.body.hits.pop(),
     "a missing keyword match": (record) => record.searchKeyword.body.hits.pop(),
     "a missing chunk under a matching title": (record) => record.searchTitle.body.hits.pop(),
     "a hybrid response with only the keyword matches": (record) => record.searchHybrid.body.hits.pop(),

@@ -5,7 +5,7 @@ import type { Answered } from "../record.js";
 import { findLastSortedIndex } from "../watermark.js";
 import { type Report, WHOLE_RECORD } from "./check.js";
 import { groupHitsByDocument, SCORE_TOLERANCE } from "./hits.js";
-import { createMatchPattern, usesKeywords } from "./keywords.js";
+import { createMatchPattern, mustMatchPhrase, usesKeywords } from "./keywords.js";
 import { matchesFilter, matchesPrincipals } from "./visibility.js";
 
 /** Covers the rounding of `lag_ms` and the drift between the wall clock and the monotonic clock. */
@@ -23,19 +23,23 @@ function* iterateSearchableChunks(history: History, { request, body, endMs }: An
   const hitsByDocument = groupHitsByDocument(body.hits);
   const pattern = usesKeywords(request.search) ? createMatchPattern(request.search.query) : undefined;
   for (const [documentId, document] of history.getWorkspace(request.workspaceId).documents) {
+    if (request.search.document_ids?.includes(documentId) === false) continue;
     const states = document.getStatesSince(body.freshness.searchable_version, endMs);
     const isVisible = states.every(
       (state) =>
         state.isLive &&
         state.readers.every((readers) => matchesPrincipals(request.search, readers)) &&
-        state.attributes.every((attributes) => matchesFilter(request.search, attributes)),
+        state.attributes.every((attributes) => matchesFilter(request.search.filter, attributes)),
     );
     if (!isVisible) continue;
     const texts = new Set(states.flatMap((state) => state.texts));
     const hits = hitsByDocument.get(documentId) ?? [];
     const cutoffScore = hits.length === request.search.max_hits_per_document ? hits.at(-1)?.score : undefined;
     const isTitleMatch = states.every((state) => state.titles.every((title) => pattern?.test(title)));
-    if (isTitleMatch && texts.size === 1 && texts.has("")) {
+    const textPhrases = (request.search.phrases ?? []).filter(
+      (phrase) => !states.every((state) => state.titles.every((title) => mustMatchPhrase(phrase, title))),
+    );
+    if (isTitleMatch && textPhrases.length === 0 && texts.size === 1 && texts.has("")) {
       const name = `the title of ${document.name} (from version ${states[0]?.version})`;
       yield { name, text: "", isReturned: hits.length > 0, cutoffScore };
     }
@@ -43,6 +47,7 @@ function* iterateSearchableChunks(history: History, { request, body, endMs }: An
     for (const { chunk_hash, text } of firstChunks) {
       if (!otherChunks.every((chunks) => chunks.some((chunk) => chunk.chunk_hash === chunk_hash))) continue;
       if (request.search.mode === "keyword" && !isTitleMatch && !pattern?.test(text)) continue;
+      if (!textPhrases.every((phrase) => mustMatchPhrase(phrase, text))) continue;
       const name = `chunk ${chunk_hash} of ${document.name} (from version ${states[0]?.version})`;
       yield { name, text, isReturned: hits.some((hit) => hit.chunk_hash === chunk_hash), cutoffScore };
     }
@@ -64,13 +69,13 @@ export function checkCompleteness(history: History, report: Report): void {
 
 export function checkExactRanking(history: History, report: Report): void {
   for (const exchange of history.getAnswered("search")) {
-    const { exact, top_k, query } = exchange.request.search;
+    const { exact, top_k } = exchange.request.search;
     const lastScore = exchange.body.hits[top_k - 1]?.score;
     if (!exact || exchange.body.partial || usesKeywords(exchange.request.search)) continue;
     for (const { name, text, isReturned, cutoffScore } of iterateSearchableChunks(history, exchange)) {
       const lowestScore = cutoffScore ?? lastScore;
       if (lowestScore === undefined) continue;
-      const score = history.computeScore(query, text);
+      const score = history.computeScore(exchange, text);
       const message = `${name} with score ${score} is missing, but the last hit has ${lowestScore}`;
       report.assertThat(isReturned || score <= lowestScore + SCORE_TOLERANCE, exchange, message);
     }
@@ -118,7 +123,9 @@ function* iterateLaggingSearches(history: History) {
 }
 
 export function checkLagLowerBound(history: History, report: Report): void {
+  const canClocksDiffer = history.getNotes("run")[0]?.isExternal;
   for (const { exchange, oldest, lagMs } of iterateLaggingSearches(history)) {
+    if (canClocksDiffer && exchange.body.freshness.lag_is_lower_bound) continue;
     const ageMs = Math.floor(exchange.startMs - oldest.seenMs);
     const message = `lag_ms is ${lagMs}, but version ${oldest.version} was at least ${ageMs} ms old`;
     report.assertThat(lagMs + CLOCK_TOLERANCE_MS >= ageMs, exchange, message);

@@ -2,7 +2,7 @@
 import { getOrCreate, type History } from "../history.js";
 import type { Hit } from "../record.js";
 import type { Report } from "./check.js";
-import { canMatchQuery, usesKeywords } from "./keywords.js";
+import { canMatchPhrase, canMatchQuery, usesKeywords } from "./keywords.js";
 import { includesValue } from "./reads.js";
 import { matchesFilter, matchesPrincipals } from "./visibility.js";
 
@@ -55,11 +55,11 @@ export function checkHitContent(history: History, report: Report): void {
   }
 }
 
-/** A hit without text has no vector, so it needs a matching title in the mode `hybrid` too. */
+/** A hit without text has no vector, so it needs a matching title in the mode `hybrid` too, where a phrase suffices. */
 export function checkKeywordMatches(history: History, report: Report): void {
   for (const { exchange, hit, name } of iterateHits(history)) {
-    const { mode, query } = exchange.request.search;
-    if (mode !== "keyword" && hit.text !== "") continue;
+    const { mode, query, phrases } = exchange.request.search;
+    if (mode !== "keyword" && (hit.text !== "" || phrases)) continue;
     report.assertThat(canMatchQuery(query, `${hit.title} ${hit.text}`), exchange, `${name} has no term of "${query}"`);
   }
 }
@@ -85,7 +85,46 @@ export function checkReaders(history: History, report: Report): void {
 export function checkFilters(history: History, report: Report): void {
   for (const { exchange, hit, name } of iterateHits(history)) {
     if (!exchange.request.search.filter) continue;
-    report.assertThat(matchesFilter(exchange.request.search, hit.attributes), exchange, `${name} fails the filter`);
+    report.assertThat(
+      matchesFilter(exchange.request.search.filter, hit.attributes),
+      exchange,
+      `${name} fails the filter`,
+    );
+  }
+}
+
+export function checkPhrases(history: History, report: Report): void {
+  for (const { exchange, hit, name } of iterateHits(history)) {
+    for (const phrase of exchange.request.search.phrases ?? []) {
+      const isMatch = canMatchPhrase(phrase, hit.text) || canMatchPhrase(phrase, hit.title);
+      report.assertThat(isMatch, exchange, `${name} lacks the phrase "${phrase}"`);
+    }
+  }
+}
+
+export function checkDocumentIds(history: History, report: Report): void {
+  for (const { exchange, hit, name } of iterateHits(history)) {
+    const { document_ids } = exchange.request.search;
+    if (!document_ids) continue;
+    report.assertThat(document_ids.includes(hit.document_id), exchange, `${name} is not in document_ids`);
+  }
+}
+
+export function checkContexts(history: History, report: Report): void {
+  for (const { exchange, hit, document, name } of iterateHits(history)) {
+    const { context_chunks } = exchange.request.search;
+    if (!context_chunks || hit.text === "") continue;
+    const contexts = document.getChangeAtOrBefore(hit.version).state.texts.map((text) => {
+      const chunks = (history.chunksByText.get(text) ?? []).filter(
+        (chunk) => Math.abs(chunk.chunk_index - hit.chunk_index) <= context_chunks,
+      );
+      const [first, last] = [chunks[0], chunks.at(-1)];
+      if (!first || !last) return null;
+      const endByte = last.start_byte + Buffer.byteLength(last.text);
+      return { start_byte: first.start_byte, text: Buffer.from(text).toString("utf8", first.start_byte, endByte) };
+    });
+    const message = `${name} does not have the ${context_chunks} adjacent chunks of its version as context`;
+    report.assertThat(includesValue<unknown>(contexts, hit.context), exchange, message);
   }
 }
 
@@ -104,13 +143,13 @@ export function checkUniqueHits(history: History, report: Report): void {
 
 export function checkScores(history: History, report: Report): void {
   for (const exchange of history.getAnswered("search")) {
-    const { query, top_k } = exchange.request.search;
+    const { top_k } = exchange.request.search;
     const { hits } = exchange.body;
     report.assertThat(hits.length <= top_k, exchange, `${hits.length} hits exceed top_k ${top_k}`);
     for (const [index, { score, text }] of hits.entries()) {
       report.assertThat(score <= (hits[index - 1]?.score ?? Infinity), exchange, `hit ${index} is out of order`);
       if (usesKeywords(exchange.request.search)) continue;
-      const expected = history.computeScore(query, text);
+      const expected = history.computeScore(exchange, text);
       const isAccurate = Math.abs(score - expected) <= SCORE_TOLERANCE;
       report.assertThat(isAccurate, exchange, `hit ${index} has score ${score}, expected ${expected}`);
     }

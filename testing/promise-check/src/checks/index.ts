@@ -34,6 +34,9 @@ const CHECKS = {
   "hits-per-document": hits.checkHitsPerDocument,
   readers: hits.checkReaders,
   filters: hits.checkFilters,
+  phrases: hits.checkPhrases,
+  "document-ids": hits.checkDocumentIds,
+  contexts: hits.checkContexts,
   "unique-hits": hits.checkUniqueHits,
   scores: hits.checkScores,
   completeness: completeness.checkCompleteness,
@@ -52,6 +55,11 @@ const CHECKS = {
   backup: createComparisonCheck("backup"),
   erasure: createComparisonCheck("erasure"),
   "rejected-chunks": createComparisonCheck("rejected-chunks"),
+  corpus: createComparisonCheck("corpus"),
+  throttling: createComparisonCheck("throttling"),
+  "continuous-backup": createComparisonCheck("continuous-backup"),
+  "model-change": createComparisonCheck("model-change"),
+  "certificate-reload": createComparisonCheck("certificate-reload"),
 } satisfies Record<string, Check>;
 
 /** Promises that hold only on a machine with spare capacity. */

@@ -20,3 +20,15 @@ export function canMatchQuery(query: string, text: string): boolean {
   const alternatives = words.map((word) => removeAccents(word).replace(/e$/, "(e|\\b)"));
   return new RegExp(alternatives.join("|")).test(removeAccents(text));
 }
+
+const splitPhrase = (phrase: string) => phrase.toLowerCase().match(/[a-z]+/g) ?? [];
+
+/** Returns whether `text` has the words of `phrase` with single spaces, so that it must match. */
+export function mustMatchPhrase(phrase: string, text: string): boolean {
+  return new RegExp(`(^|\\s)${splitPhrase(phrase).join(" ")}\\.?(\\s|$)`).test(text);
+}
+
+/** Returns whether `text` has the words of `phrase` in order, with no ASCII letter between or beside them. */
+export function canMatchPhrase(phrase: string, text: string): boolean {
+  return new RegExp(`(?<![a-z])${splitPhrase(phrase).join("[^a-z]+")}(?![a-z])`, "i").test(text);
+}

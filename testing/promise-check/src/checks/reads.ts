@@ -1,8 +1,9 @@
 /** Checks of document reads and listings. */
 import { isDeepStrictEqual } from "node:util";
 import { getOrCreate, type History } from "../history.js";
-import type { Answered, Exchange } from "../record.js";
+import type { Answered, Attributes, Exchange } from "../record.js";
 import type { Report } from "./check.js";
+import { matchesFilter } from "./visibility.js";
 
 export function includesValue<T>(candidates: T[], value: T): boolean {
   return candidates.some((candidate) => isDeepStrictEqual(candidate, value));
@@ -106,6 +107,7 @@ export function checkListings(history: History, report: Report): void {
     const first = pages[0] as Answered<"list">;
     const last = pages.at(-1) as Answered<"list">;
     const workspace = history.getWorkspace(first.request.workspaceId);
+    const passesFilter = (attributes: Attributes) => matchesFilter(first.request.filter, attributes);
     const listedIds = new Set<string>();
     for (const page of pages) {
       report.assertThat(page.body.documents.length <= page.request.limit, page, "the page exceeds its limit");
@@ -117,7 +119,10 @@ export function checkListings(history: History, report: Report): void {
             .getStatesDuring(page)
             .some(
               (state) =>
-                state.isLive && (state.version ?? version) === version && state.sourceVersions.includes(source_version),
+                state.isLive &&
+                state.attributes.some(passesFilter) &&
+                (state.version ?? version) === version &&
+                state.sourceVersions.includes(source_version),
             );
         report.assertThat(isCurrent, page, `${document.name} is listed at ${version}, which is not its state`);
         report.assertThat(!listedIds.has(document_id), page, `${document.name} is listed twice`);
@@ -126,7 +131,8 @@ export function checkListings(history: History, report: Report): void {
     }
     if (last.body.next_cursor !== null) continue;
     for (const [documentId, document] of workspace.documents) {
-      if (document.getStatesDuring({ startMs: first.startMs, endMs: last.endMs }).every((state) => state.isLive)) {
+      const states = document.getStatesDuring({ startMs: first.startMs, endMs: last.endMs });
+      if (states.every((state) => state.isLive && state.attributes.every(passesFilter))) {
         report.assertThat(listedIds.has(documentId), last, `${document.name} is live but not listed`);
       }
     }

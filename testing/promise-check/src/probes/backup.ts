@@ -1,18 +1,23 @@
 /** An imported export has the same documents and refuses the same late writes. */
+import type { LocalCluster } from "../run/cluster.js";
 import { getExpectedFields, ORDERED_WORKSPACE_ID, type OrderedWritesProbe, readFields } from "./ordered-writes.js";
 import type { ProbeClient } from "./probe-client.js";
 
 export const RESTORED_WORKSPACE_ID = "restored";
 
-export async function probeBackup(client: ProbeClient, { documents }: OrderedWritesProbe): Promise<void> {
+export async function probeBackup(
+  client: ProbeClient,
+  cluster: LocalCluster,
+  { documents }: OrderedWritesProbe,
+): Promise<void> {
   await client.sendUntilAnswered("DELETE", `workspaces/${ORDERED_WORKSPACE_ID}/documents/tombstone?source_version=2`);
-  const lines = (await client.cluster.runClientCommand(["export", "--all-workspaces"]))
+  const lines = (await cluster.runClientCommand(["export", "--all-workspaces"]))
     .trimEnd()
     .split("\n")
     .map((line) => JSON.parse(line))
     .filter((record) => record.workspace_id === ORDERED_WORKSPACE_ID)
     .map((record) => `${JSON.stringify({ ...record, workspace_id: RESTORED_WORKSPACE_ID })}\n`);
-  await client.cluster.runClientCommand(["import", "-"], lines.join(""));
+  await cluster.runClientCommand(["import", "-"], lines.join(""));
   for (const documentId of [...documents.keys(), "tombstone"]) {
     const document = documents.get(documentId);
     const actual = await readFields(client, RESTORED_WORKSPACE_ID, documentId);

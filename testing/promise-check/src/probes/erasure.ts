@@ -1,5 +1,6 @@
 /** After `compact`, no file of any node has deleted or replaced content, and live content is intact. */
 import type { Document } from "../record.js";
+import type { LocalCluster } from "../run/cluster.js";
 import { findMarkers } from "../run/files.js";
 import type { Random } from "../run/random.js";
 import type { ProbeClient } from "./probe-client.js";
@@ -38,16 +39,16 @@ export class ErasureProbe {
     await this.client.sendUntilAnswered("DELETE", `${path}?source_version=${++this.sourceVersion}`);
   }
 
-  async compactAndScanFiles(): Promise<void> {
+  async compactAndScanFiles(cluster: LocalCluster): Promise<void> {
     const [liveId, deletedId] = ERASURE_WORKSPACE_IDS;
     await this.putDocument(`workspaces/${liveId}/documents/page0`);
     await this.putDocument(`workspaces/${deletedId}/documents/${encodeURIComponent(this.createValue(MARKER_LENGTH))}`);
     await this.client.sendUntilAnswered("DELETE", `workspaces/${deletedId}`);
-    await this.client.cluster.runClientCommand(["compact"]);
+    await cluster.runClientCommand(["compact"]);
     const liveDocuments = [...this.valuesByPath].filter(([path]) => path.includes(liveId));
     const liveValues = liveDocuments.flatMap(([, values]) => values);
     const liveMarkers = new Set(liveValues.flatMap(getMarkers));
-    const directories = this.client.cluster.readClusterFile().nodes.map((node) => node.data_dir);
+    const directories = cluster.listNodes().map((node) => node.data_dir);
     const found = await findMarkers(directories, this.values.flatMap(getMarkers));
     const paths = [...found].filter(([marker]) => !liveMarkers.has(marker)).map(([, path]) => path);
     const subject = `the files with any of ${this.values.length - liveValues.length} removed values`;

@@ -1,6 +1,10 @@
 /** Schedules the probes. */
+
+import { LocalCluster } from "../run/cluster.js";
 import type { Generator } from "../run/generator.js";
 import { probeBackup, RESTORED_WORKSPACE_ID } from "./backup.js";
+import { probeContinuousBackup } from "./continuous-backup.js";
+import { CORPUS_WORKSPACE_ID, CorpusProbe } from "./corpus.js";
 import { ERASURE_WORKSPACE_IDS, ErasureProbe } from "./erasure.js";
 import { HYBRID_WORKSPACE_ID, probeHybridMatches } from "./hybrid-matches.js";
 import { probeKeywordRanking, RANKING_WORKSPACE_IDS } from "./keyword-ranking.js";
@@ -8,24 +12,37 @@ import { ORDERED_WORKSPACE_ID, OrderedWritesProbe } from "./ordered-writes.js";
 import type { ProbeClient } from "./probe-client.js";
 import { probeRejectedChunks, REJECTED_WORKSPACE_ID } from "./rejected-chunks.js";
 import { probeReopening } from "./reopening.js";
+import { FLOOD_PROFILE, RATE_LIMIT_PROFILE, ThrottlingProbe } from "./throttling.js";
 import { probeWorkspaceListing } from "./workspace-listing.js";
 
+export interface ProbeOptions {
+  backupUrl?: string;
+  corpusBatchSize: number;
+  sendsFloods: boolean;
+}
+
 export class Probes {
+  private readonly corpus: CorpusProbe;
+  private readonly throttling: ThrottlingProbe[];
   private readonly orderedWrites: OrderedWritesProbe;
   private readonly erasure: ErasureProbe;
   private readonly workspaceIds = [
     ORDERED_WORKSPACE_ID,
-    RESTORED_WORKSPACE_ID,
     REJECTED_WORKSPACE_ID,
     HYBRID_WORKSPACE_ID,
-    ...ERASURE_WORKSPACE_IDS,
+    CORPUS_WORKSPACE_ID,
     ...RANKING_WORKSPACE_IDS,
   ];
 
   constructor(
     private readonly client: ProbeClient,
     createGenerator: (name: string) => Generator,
+    private readonly options: ProbeOptions,
   ) {
+    this.corpus = new CorpusProbe(client, createGenerator("corpus").random, options.corpusBatchSize);
+    const profiles = options.sendsFloods ? [RATE_LIMIT_PROFILE, FLOOD_PROFILE] : [RATE_LIMIT_PROFILE];
+    this.throttling = profiles.map((profile) => new ThrottlingProbe(client, profile));
+    this.workspaceIds.push(...profiles.map(({ workspaceId }) => workspaceId));
     this.orderedWrites = new OrderedWritesProbe(client, createGenerator("ordered"));
     this.erasure = new ErasureProbe(client, createGenerator("erasure").random);
   }
@@ -34,7 +51,9 @@ export class Probes {
   getRepeatedActions(): (() => Promise<void>)[] {
     return [
       () => this.orderedWrites.sendShuffledOperations(),
-      () => this.erasure.editDocument(),
+      ...(this.client.cluster instanceof LocalCluster ? [() => this.erasure.editDocument()] : []),
+      () => this.corpus.writeBatch(),
+      ...this.throttling.map((probe) => () => probe.sendBurst()),
       () => {
         const workspaceId = `reopened${this.workspaceIds.length}`;
         this.workspaceIds.push(workspaceId);
@@ -47,11 +66,21 @@ export class Probes {
   async runFinalProbes(otherWorkspaceIds: string[]): Promise<void> {
     await probeKeywordRanking(this.client);
     await probeHybridMatches(this.client);
-    await Promise.all([
-      probeRejectedChunks(this.client),
-      probeBackup(this.client, this.orderedWrites),
-      this.erasure.compactAndScanFiles(),
-    ]);
+    await this.corpus.auditWorkspace(CORPUS_WORKSPACE_ID);
+    for (const probe of this.throttling) probe.recordRefusals();
+    const { cluster } = this.client;
+    const probes = [probeRejectedChunks(this.client)];
+    if (cluster instanceof LocalCluster) {
+      probes.push(probeBackup(this.client, cluster, this.orderedWrites), this.erasure.compactAndScanFiles(cluster));
+      this.workspaceIds.push(RESTORED_WORKSPACE_ID, ...ERASURE_WORKSPACE_IDS);
+    }
+    await Promise.all(probes);
+    if (this.options.backupUrl) {
+      const sourceIds = [CORPUS_WORKSPACE_ID, ...otherWorkspaceIds.slice(0, 1)];
+      const copyIds = await probeContinuousBackup(this.client, this.options.backupUrl, sourceIds);
+      await this.corpus.auditWorkspace(copyIds[0] as string);
+      this.workspaceIds.push(...copyIds);
+    }
     await probeWorkspaceListing(this.client, [...this.workspaceIds, ...otherWorkspaceIds]);
   }
 }

@@ -1,6 +1,6 @@
 /** Requests of the probes. Each probe is the only writer of its workspaces, so it knows the result to expect. */
 import type { ProbeName, Problem, Recorder } from "../record.js";
-import type { Cluster } from "../run/cluster.js";
+import type { ClusterApi } from "../run/cluster-api.js";
 import { waitUntil } from "../run/wait.js";
 
 export interface FinalResponse<T> {
@@ -12,8 +12,8 @@ export interface FinalResponse<T> {
 
 export class ProbeClient {
   constructor(
-    readonly cluster: Cluster,
-    private readonly recorder: Recorder,
+    readonly cluster: ClusterApi,
+    readonly recorder: Recorder,
   ) {}
 
   /** Sends a request for `/v1/{path}` to each gateway in turn, until it gets neither a timeout nor a transient error. */
@@ -31,6 +31,18 @@ export class ProbeClient {
     const response = await this.sendUntilDecided<T>(method, path, body);
     if (response.status !== 200) throw new Error(`${method} ${path} returned ${JSON.stringify(response.body)}`);
     return response.body;
+  }
+
+  /** Returns the `field` of every page of the listing at `path`. */
+  async readPages<T>(path: string, field: string, limit: number): Promise<T[]> {
+    const entries: T[] = [];
+    let query = "";
+    do {
+      const page = await this.sendUntilAnswered<Record<string, unknown>>("GET", `${path}?limit=${limit}${query}`);
+      entries.push(...(page[field] as T[]));
+      query = page.next_cursor === null ? "" : `&cursor=${encodeURIComponent(page.next_cursor as string)}`;
+    } while (query !== "");
+    return entries;
   }
 
   recordComparison(probe: ProbeName, subject: string, expected: unknown, actual: unknown): void {

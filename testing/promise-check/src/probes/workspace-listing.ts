@@ -7,19 +7,12 @@ interface Counts {
   chunk_count: number;
 }
 
-interface Listing {
-  workspaces: ({ workspace_id: string; state: string } & Counts)[];
-  next_cursor: string | null;
-}
-
 export async function probeWorkspaceListing(client: ProbeClient, expectedIds: string[]): Promise<void> {
-  const entries: Listing["workspaces"] = [];
-  let query = "";
-  do {
-    const listing = await client.sendUntilAnswered<Listing>("GET", `workspaces?limit=3${query}`);
-    entries.push(...listing.workspaces);
-    query = listing.next_cursor === null ? "" : `&cursor=${encodeURIComponent(listing.next_cursor)}`;
-  } while (query !== "");
+  const entries = await client.readPages<{ workspace_id: string; state: string } & Counts>(
+    "workspaces",
+    "workspaces",
+    3,
+  );
   const listedIds = entries.map((entry) => entry.workspace_id).sort();
   client.recordComparison("workspace-listing", "the list of IDs", [...expectedIds].sort(), listedIds);
   await forEachConcurrently(entries, async ({ workspace_id, state, document_count, chunk_count }) => {

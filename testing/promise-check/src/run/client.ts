@@ -30,11 +30,10 @@ const ENCODERS: { [K in Kind]: (request: Endpoints[K]["request"]) => HttpRequest
   }),
   batch: (body) => ({ method: "POST", path: "/v1/batch", body }),
   get: ({ workspaceId, documentId }) => ({ method: "GET", path: getDocumentPath(workspaceId, documentId) }),
-  list: ({ workspaceId, limit, cursor }) => ({
-    method: "GET",
-    path: `${getWorkspacePath(workspaceId)}/documents`,
-    query: { limit, cursor },
-  }),
+  list: ({ workspaceId, limit, cursor, filter }) =>
+    filter
+      ? { method: "POST", path: `${getWorkspacePath(workspaceId)}/list`, body: { filter, limit, cursor } }
+      : { method: "GET", path: `${getWorkspacePath(workspaceId)}/documents`, query: { limit, cursor } },
   search: ({ workspaceId, search }) => ({
     method: "POST",
     path: `${getWorkspacePath(workspaceId)}/search`,

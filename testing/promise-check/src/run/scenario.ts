@@ -1,15 +1,21 @@
 /** The phases of a run, from an empty cluster to a complete record. */
 import { setTimeout as sleep } from "node:timers/promises";
+import type { CheckName } from "../checks/index.js";
 import { History } from "../history.js";
-import { Probes } from "../probes/index.js";
+import { startCertificateReload } from "../probes/certificate-reload.js";
+import { CORPUS_WORKSPACE_ID } from "../probes/corpus.js";
+import { type ProbeOptions, Probes } from "../probes/index.js";
+import { SECOND_EMBEDDER, startModelChange } from "../probes/model-change.js";
 import { ProbeClient } from "../probes/probe-client.js";
 import { type Operation, Recorder, readRecord, type SearchRequest } from "../record.js";
 import { AUTOSAVE_WORKSPACE_ID, AutosaveActor, createAutosavePages } from "./autosave.js";
 import { Client } from "./client.js";
-import type { Cluster } from "./cluster.js";
+import { LocalCluster } from "./cluster.js";
+import type { ClusterApi } from "./cluster-api.js";
 import { FaultInjector } from "./faults.js";
 import { ALL_PRINCIPALS, type DocumentKey, Generator, KEYWORDS, MAX_TOP_K } from "./generator.js";
 import { Random } from "./random.js";
+import { startSplit } from "./splits.js";
 import { forEachConcurrently, splitIntoGroups, waitUntil } from "./wait.js";
 import { Actor, DOCUMENT_KEYS, type DocumentHint, listDocuments, WORKSPACE_IDS } from "./workload.js";
 
@@ -18,14 +24,22 @@ const AUTOSAVE_ACTOR_COUNT = 2;
 const AUTOSAVE_INTERVAL_FACTOR = 3;
 const BACKLOG_BOUND = 40;
 const BACKLOG_WORKSPACE_ID = "backlog";
-const ALL_WORKSPACE_IDS = [...WORKSPACE_IDS, BACKLOG_WORKSPACE_ID, AUTOSAVE_WORKSPACE_ID];
 /** Multiplies `intervalMs` for the probes. */
 const PROBE_INTERVAL_FACTOR = 5;
-export const DEFAULT_SETTINGS = [`backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`, "embedder.dimensions=64"];
+const BACKLOG_SETTING = `backlog.max_chunks_per_workspace=${BACKLOG_BOUND}`;
+export const DEFAULT_SETTINGS = [BACKLOG_SETTING, "embedder.dimensions=64", "backup.interval=2s"];
+/** The operations of a run with external faults, which repeat in this order. Each store is split in turn. */
+const EXTERNAL_OPERATIONS = ["vector", "text", "compactions", "log", "metadata", "compactions"];
+const EXTERNAL_OPERATION_INTERVAL_MS = 15_000;
 
-export interface ScenarioOptions {
+export interface ScenarioOptions extends ProbeOptions {
   seed: number;
-  nodes: string;
+  zoneCount?: number;
+  cutsNetwork: boolean;
+  changesModel: boolean;
+  tlsDirectory?: string;
+  /** Duration of the load on a cluster whose faults are external. */
+  durationMs: number;
   settings: string[];
   roundCount: number;
   fullRestartCount: number;
@@ -40,25 +54,28 @@ export class Scenario {
   private readonly recorder: Recorder;
   private readonly client: Client;
   private readonly generator: Generator;
-  private readonly faults: FaultInjector;
+  private readonly probeClient: ProbeClient;
   private readonly probes: Probes;
   private readonly hints = new Map<DocumentKey, DocumentHint>();
+  private readonly workspaceIds = [...WORKSPACE_IDS, AUTOSAVE_WORKSPACE_ID];
   private readonly writtenKeys = [...DOCUMENT_KEYS];
 
   constructor(
-    private readonly cluster: Cluster,
+    private readonly cluster: ClusterApi,
     private readonly recordPath: string,
     private readonly options: ScenarioOptions,
   ) {
     this.recorder = new Recorder(recordPath);
     this.client = this.createClient(0);
     this.generator = this.createGenerator("setup");
-    this.faults = new FaultInjector(cluster, this.recorder, new Random(`${options.seed}:faults`), options.pauseMs);
-    this.probes = new Probes(new ProbeClient(cluster, this.recorder), (name) => this.createGenerator(name));
+    this.probeClient = new ProbeClient(cluster, this.recorder);
+    this.probes = new Probes(this.probeClient, (name) => this.createGenerator(name), options);
   }
 
   async run(): Promise<void> {
-    this.recorder.appendNote("run", this.options);
+    const isExternal = !(this.cluster instanceof LocalCluster);
+    this.recorder.appendNote("run", { ...this.options, isExternal, skippedChecks: this.listSkippedChecks() });
+    await this.cluster.waitUntilHealthy();
     await this.loadDocuments();
     await this.measureEmbeddingReuse();
     await this.runUnderLoad(async () => {
@@ -67,15 +84,11 @@ export class Scenario {
       this.recorder.phase = "faults";
       // Lets the requests of the healthy phase finish before the first fault.
       await sleep(1000);
-      await this.probeBacklog();
-      for (let round = 0; round < this.options.roundCount; round++) {
-        await this.faults.runRound(this.options.fullRestartCount);
-        await this.faults.restartDuringLostMachine(() => this.waitForService());
-        if (this.options.flipsBits) await this.faults.restartWithFlippedBits();
-      }
-      await this.faults.splitWorkspace(AUTOSAVE_WORKSPACE_ID);
+      await (this.cluster instanceof LocalCluster ? this.injectFaults(this.cluster) : this.runOperations());
     });
-    await this.probes.runFinalProbes(ALL_WORKSPACE_IDS);
+    this.recorder.logFault("the load has ended");
+    await this.cluster.waitUntilHealthy();
+    await this.probes.runFinalProbes(this.workspaceIds);
     this.recorder.phase = "final";
     await this.readFinalState();
     this.recorder.phase = "reference";
@@ -84,8 +97,71 @@ export class Scenario {
     this.recorder.close();
   }
 
+  private listSkippedChecks(): CheckName[] {
+    const isLocal = this.cluster instanceof LocalCluster;
+    const isExercisedByName = {
+      "backlog-bound": isLocal && this.options.settings.includes(BACKLOG_SETTING),
+      backup: isLocal,
+      erasure: isLocal,
+      "continuous-backup": this.options.backupUrl,
+      "model-change": this.options.changesModel,
+      "certificate-reload": this.options.tlsDirectory,
+    } satisfies Partial<Record<CheckName, unknown>>;
+    return Object.entries(isExercisedByName).flatMap(([name, isExercised]) => (isExercised ? [] : [name as CheckName]));
+  }
+
+  private async injectFaults(cluster: LocalCluster): Promise<void> {
+    const { options } = this;
+    const faults = new FaultInjector(
+      cluster,
+      this.recorder,
+      new Random(`${options.seed}:faults`),
+      options.pauseMs,
+      async () =>
+        options.tlsDirectory ? startCertificateReload(this.probeClient, cluster, options.tlsDirectory) : async () => {},
+    );
+    if (options.settings.includes(BACKLOG_SETTING)) await this.probeBacklog(faults);
+    const finishModelChange = options.changesModel
+      ? await startModelChange(this.probeClient, WORKSPACE_IDS)
+      : undefined;
+    const waitForService = () => this.waitForService();
+    for (let round = 0; round < options.roundCount; round++) {
+      await faults.runRound(options.fullRestartCount);
+      await faults.restartDuringLostMachine(waitForService);
+      if (options.flipsBits) await faults.restartWithFlippedBits();
+      if (options.zoneCount) await faults.runZoneRound(waitForService);
+      if (options.cutsNetwork) await faults.runNetworkRound(waitForService);
+    }
+    await finishModelChange?.();
+    await faults.splitWorkspace(AUTOSAVE_WORKSPACE_ID);
+  }
+
+  /** Splits and compacts for `durationMs`, so that external faults interrupt those operations. */
+  private async runOperations(): Promise<void> {
+    const { cluster, recorder } = this;
+    recorder.logFault(`external faults may occur for ${this.options.durationMs} ms`);
+    const endMs = performance.now() + this.options.durationMs;
+    const unsplitIds = WORKSPACE_IDS.slice();
+    for (let index = 0; performance.now() < endMs; index++) {
+      await sleep(EXTERNAL_OPERATION_INTERVAL_MS);
+      const operation = EXTERNAL_OPERATIONS[index % EXTERNAL_OPERATIONS.length] as string;
+      if (operation === "compactions") {
+        // It fails by design if a node stays down for repair.delay.
+        recorder.logFault("compact");
+        await cluster.waitForOperation(await cluster.startOperation(operation, {}));
+        continue;
+      }
+      // A workspace can get its own partition only once.
+      const workspaceId = operation === "log" ? unsplitIds.shift() : CORPUS_WORKSPACE_ID;
+      if (workspaceId === undefined) continue;
+      const finishSplit = await startSplit(cluster, recorder, operation, workspaceId);
+      await finishSplit();
+    }
+  }
+
   private createClient(gatewayIndex: number): Client {
-    return new Client(this.cluster.readClusterFile().gateways, this.cluster.readApiKey(), this.recorder, gatewayIndex);
+    const { gateways, apiKey } = this.cluster.getEndpoints();
+    return new Client(gateways, apiKey, this.recorder, gatewayIndex);
   }
 
   private createGenerator(name: string): Generator {
@@ -197,8 +273,9 @@ export class Scenario {
   }
 
   /** Fills the backlog of a new workspace, and then sends the writes that a full backlog must not refuse. */
-  private async probeBacklog(): Promise<void> {
-    await this.faults.configureEmbedder(true, 0);
+  private async probeBacklog(faults: FaultInjector): Promise<void> {
+    this.workspaceIds.push(BACKLOG_WORKSPACE_ID);
+    await faults.configureEmbedder(true, 0);
     this.recorder.appendNote("backlogProbe", { workspaceId: BACKLOG_WORKSPACE_ID, bound: BACKLOG_BOUND });
     const accepted: [DocumentKey, string][] = [];
     for (let index = 0; accepted.length < 2 * BACKLOG_BOUND && index < 10 * BACKLOG_BOUND; index++) {
@@ -215,13 +292,13 @@ export class Scenario {
       await this.client.sendRequest("write", { op: "delete", ...key });
     }
     await sleep(2000);
-    await this.faults.configureEmbedder(false, 0);
+    await faults.configureEmbedder(false, 0);
   }
 
   private async readFinalState(): Promise<void> {
     for (const mode of [undefined, "keyword", "hybrid"] as const)
-      await this.waitUntilSearchable(ALL_WORKSPACE_IDS, mode);
-    for (const workspaceId of ALL_WORKSPACE_IDS) {
+      await this.waitUntilSearchable(this.workspaceIds, mode);
+    for (const workspaceId of this.workspaceIds) {
       await this.client.sendUntilDecided("getWorkspace", { workspaceId });
       await listDocuments(this.client, workspaceId, 10);
       const search = { query: "budget", top_k: 5, exact: true, min_version: 1 };
@@ -254,15 +331,19 @@ export class Scenario {
       ...history.getAnswered("search").map(({ request }) => request.search.query),
       ...[...history.chunksByText.values()].flat().map((chunk) => chunk.text),
     ]);
-    await forEachConcurrently(splitIntoGroups([...texts], 32), async (input) => {
-      const { data } = await this.cluster.callEmbedder<{ data: { index: number; embedding: number[] }[] }>(
-        "POST",
-        "/queries/v1/embeddings",
-        { model: "fake", input },
-      );
-      for (const { index, embedding } of data) {
-        this.recorder.appendNote("embedding", { text: input[index] as string, vector: embedding });
-      }
-    });
+    const embedders: { name: string; dimensions?: number }[] = [{ name: "default" }];
+    if (this.options.changesModel) embedders.push(SECOND_EMBEDDER);
+    for (const { name, dimensions } of embedders) {
+      await forEachConcurrently(splitIntoGroups([...texts], 32), async (input) => {
+        const { data } = await this.cluster.callEmbedder<{ data: { index: number; embedding: number[] }[] }>(
+          "POST",
+          "/queries/v1/embeddings",
+          { model: "fake", input, dimensions },
+        );
+        for (const { index, embedding } of data) {
+          this.recorder.appendNote("embedding", { embedder: name, text: input[index] as string, vector: embedding });
+        }
+      });
+    }
   }
 }

@@ -1,8 +1,8 @@
 /** The concurrent clients. */
 import { setTimeout as sleep } from "node:timers/promises";
-import { isIndeterminate, type Operation } from "../record.js";
+import { type Filter, isIndeterminate, type Operation } from "../record.js";
 import type { Client } from "./client.js";
-import type { DocumentKey, Generator } from "./generator.js";
+import { type DocumentKey, FILTERS, type Generator } from "./generator.js";
 
 /** Deleted and reopened throughout the run. It gets no `source_version`, because a retry could then apply twice. */
 export const DELETED_WORKSPACE_ID = "deleted";
@@ -23,11 +23,16 @@ export interface DocumentHint {
 
 let listingCount = 0;
 
-export async function listDocuments(client: Client, workspaceId: string, limit: number): Promise<void> {
+export async function listDocuments(
+  client: Client,
+  workspaceId: string,
+  limit: number,
+  filter?: Filter,
+): Promise<void> {
   const listingId = ++listingCount;
   let cursor: string | undefined;
   do {
-    const page = await client.sendRequest("list", { workspaceId, listingId, limit, cursor });
+    const page = await client.sendRequest("list", { workspaceId, listingId, limit, cursor, filter });
     cursor = page.body?.next_cursor ?? undefined;
   } while (cursor !== undefined);
 }
@@ -59,7 +64,10 @@ export class Actor {
   async sendRead(): Promise<void> {
     const key = this.pickKey();
     const { random } = this.generator;
-    if (random.nextChance(8)) return listDocuments(this.client, key.workspace_id, random.pickElement([7, 1000]));
+    if (random.nextChance(14)) {
+      const filter = random.nextChance(45) ? random.pickElement(FILTERS) : undefined;
+      return listDocuments(this.client, key.workspace_id, random.pickElement([7, 1000]), filter);
+    }
     const { body } = await this.client.sendRequest("get", {
       workspaceId: key.workspace_id,
       documentId: key.document_id,
