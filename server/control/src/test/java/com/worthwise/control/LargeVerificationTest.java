@@ -8,7 +8,10 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.VerifyReplicaResponse;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,5 +50,23 @@ class LargeVerificationTest {
         assertThat(status.getState()).isEqualTo(OperationStatus.State.SUCCEEDED);
         assertThat(status.getVerification().getCheckedDocumentCount()).isEqualTo(DOCUMENT_COUNT);
         assertThat(cursorEndKeys).hasSizeGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void usesOneCursorForEachNodeOfALargeCluster() {
+        int nodeCount = 48;
+        Set<ByteString> visitedRangeEndKeys = new HashSet<>();
+        FakeCluster cluster = FakeCluster.startCluster(nodeCount, Settings.DEFAULTS);
+        // No visit advances, so each cursor stays in its first shard.
+        cluster.verifier = (_, request) -> {
+            visitedRangeEndKeys.add(request.getRange().getEndKey());
+            throw new RpcException(RpcStatus.UNAVAILABLE, "the replica is catching up");
+        };
+
+        cluster.startOperation(StartOperationRequest.newBuilder()
+                .setVerification(StartOperationRequest.Verification.getDefaultInstance()));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(visitedRangeEndKeys).hasSize(nodeCount);
     }
 }

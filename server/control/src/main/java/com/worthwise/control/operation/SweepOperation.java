@@ -32,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  * all replicas have been visited for them.
  */
 abstract class SweepOperation extends Operation {
-    private static final int MAX_CURSORS_PER_STORE = 32;
+    /** Bounds the saved record and the visits that the controller handles. Up to this many nodes, a sweep takes a constant time. */
+    private static final int MAX_CURSORS_PER_STORE = 256;
+
+    /** The three replicas of one log partition serve all cursors of a workspace. */
+    private static final int MAX_CURSORS_PER_WORKSPACE = 32;
+
     private static final int MAX_FINDINGS = 5;
     private static final int MAX_CURSORS_PER_NODE = 4;
 
@@ -72,7 +77,7 @@ abstract class SweepOperation extends Operation {
                             .toList(),
                     cursorCount));
             boundaries.addAll(selectEvenly(
-                    listDividingKeys(partitions, store, range), Math.clamp(nodeCount, 1, MAX_CURSORS_PER_STORE)));
+                    listDividingKeys(partitions, store, range), Math.clamp(nodeCount, 1, MAX_CURSORS_PER_WORKSPACE)));
             boundaries.removeIf(key -> Keys.compareKeys(key, range.getStartKey()) <= 0);
             ByteString startKey = range.getStartKey();
             for (ByteString endKey : Stream.concat(boundaries.stream(), Stream.of(range.getEndKey()))
@@ -173,16 +178,23 @@ abstract class SweepOperation extends Operation {
         }
         double visitedShare =
                 KeyRanges.computeShare(KeyRanges.createRange(visitedKey, rest.getStartKey()), workspaceKey);
-        long cursorCount = getProgress().getCursorsList().stream()
-                .filter(other -> other.getStore() == cursor.getStore())
-                .count();
-        long maxCursorCount =
-                Math.min(MAX_CURSORS_PER_STORE, MAX_CURSORS_PER_NODE * countNodes(cluster, cursor.getStore()));
-        return cursorCount < maxCursorCount
-                        && visitedShare > 0
+        return visitedShare > 0
                         && KeyRanges.computeShare(rest, workspaceKey) > MIN_DIVIDED_VISIT_COUNT * visitedShare
+                        && canAddCursor(cursor.getStore(), workspaceKey)
                 ? KeyRanges.computeMiddleKey(rest, workspaceKey)
                 : null;
+    }
+
+    private boolean canAddCursor(Role store, ByteString workspaceKey) {
+        List<ByteString> startKeys = getProgress().getCursorsList().stream()
+                .filter(cursor -> cursor.getStore() == store)
+                .map(cursor -> cursor.getRemainingRange().getStartKey())
+                .toList();
+        return startKeys.size() < MAX_CURSORS_PER_NODE * countNodes(cluster, store)
+                && startKeys.stream()
+                                .filter(key -> key.startsWith(workspaceKey))
+                                .count()
+                        < MAX_CURSORS_PER_WORKSPACE;
     }
 
     private void advanceCursor(SweepProgress.Cursor cursor, Visit visit) {
