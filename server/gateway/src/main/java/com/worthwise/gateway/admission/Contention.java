@@ -9,15 +9,20 @@ import java.util.stream.Stream;
 /**
  * What the nodes report about one suspect in one period.
  *
- * @param dominant true if the suspects cause at least a third of some node's measured cost, and this one is a part of that
+ * @param costShare the suspects' highest share of a node's measured cost, among the nodes where it is at least a third and this
+ *     suspect is a part of it; 0 if there is no such node
  * @param counts the other workspaces' searches and other requests, on such nodes if they had any
  */
-record Contention(boolean dominant, List<LatencyCounts> counts) {
+record Contention(double costShare, List<LatencyCounts> counts) {
     private static final double MIN_TOTAL_SHARE = 1.0 / 3;
     private static final double MIN_OWN_SHARE = 1.0 / 32;
 
     /** A workspace whose requests queue behind a flood is no suspect, if the flood costs this many times as much. */
     private static final int MAX_COST_RATIO = 4;
+
+    boolean isDominant() {
+        return costShare > 0;
+    }
 
     /** Returns true if the workspace at {@code index} of the request costs some node about as much as the most costly one does any. */
     static boolean isCostly(List<ContentionReport> reports, int index) {
@@ -33,13 +38,13 @@ record Contention(boolean dominant, List<LatencyCounts> counts) {
         List<ContentionReport> dominated = reports.stream()
                 .filter(report -> suspectIndexes.contains(index)
                         && (double) report.getBusyNanos(index) > MIN_OWN_SHARE * (double) report.getTotalBusyNanos()
-                        && (double) suspectIndexes.stream()
-                                        .mapToLong(report::getBusyNanos)
-                                        .sum()
-                                >= MIN_TOTAL_SHARE * (double) report.getTotalBusyNanos())
+                        && computeShare(report, suspectIndexes) >= MIN_TOTAL_SHARE)
                 .toList();
         return new Contention(
-                !dominated.isEmpty(),
+                dominated.stream()
+                        .mapToDouble(report -> computeShare(report, suspectIndexes))
+                        .max()
+                        .orElse(0),
                 Stream.<Function<ContentionReport, LatencyCounts>>of(
                                 ContentionReport::getSearches, ContentionReport::getOtherRequests)
                         .map(getCounts -> {
@@ -48,6 +53,10 @@ record Contention(boolean dominant, List<LatencyCounts> counts) {
                         })
                         .filter(counts -> counts.getRequestCount() > 0)
                         .toList());
+    }
+
+    private static double computeShare(ContentionReport report, List<Integer> indexes) {
+        return (double) indexes.stream().mapToLong(report::getBusyNanos).sum() / (double) report.getTotalBusyNanos();
     }
 
     private static LatencyCounts sumCounts(

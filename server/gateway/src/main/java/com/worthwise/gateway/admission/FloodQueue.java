@@ -16,7 +16,7 @@ final class FloodQueue {
     /** A client that resends at once would otherwise occupy a network thread with refusals. */
     private static final Duration REFUSAL_DELAY = Duration.ofMillis(50);
 
-    private static final double DURATION_WEIGHT = 0.1;
+    private static final double MIN_DURATION_WEIGHT = 0.05;
     private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final RequestKind kind;
@@ -34,7 +34,9 @@ final class FloodQueue {
     private boolean queueing = true;
     private int servedCount;
     private int refusedCount;
+    private int downstreamRefusedCount;
     private int peakRunningCount;
+    private boolean waited;
 
     private record Waiter(long enqueuedNanos, CompletableFuture<Boolean> admission) {}
 
@@ -56,6 +58,7 @@ final class FloodQueue {
         if (waiters.isEmpty() && tryStart()) {
             return CompletableFuture.completedFuture(true);
         }
+        waited = true;
         CompletableFuture<Boolean> admission = new CompletableFuture<>();
         if (isFull()) {
             recordRefusal();
@@ -88,10 +91,12 @@ final class FloodQueue {
             runningCount--;
             if (refused) {
                 recordRefusal();
+                downstreamRefusedCount++;
             } else {
                 servedCount++;
-                meanDurationNanos +=
-                        (meanDurationNanos == 0 ? 1 : DURATION_WEIGHT) * ((double) durationNanos - meanDurationNanos);
+                // The first requests of a period weigh more, so that the mean of a slow flow is recent too.
+                double weight = meanDurationNanos == 0 ? 1 : Math.max(MIN_DURATION_WEIGHT, 1.0 / (servedCount + 1));
+                meanDurationNanos += weight * ((double) durationNanos - meanDurationNanos);
             }
             if (window.getSize() < 1 && runningCount == 0) {
                 paused = true;
@@ -106,8 +111,18 @@ final class FloodQueue {
     boolean finishPeriod(Contention contention) {
         synchronized (this) {
             window.recordPeriod(
-                    new FloodWindow.Demand(queueing, servedCount, refusedCount, peakRunningCount), contention);
+                    new FloodWindow.Demand(
+                            queueing,
+                            waited,
+                            servedCount,
+                            refusedCount,
+                            downstreamRefusedCount,
+                            peakRunningCount,
+                            meanDurationNanos),
+                    contention);
             queueing = !waiters.isEmpty();
+            waited = queueing;
+            downstreamRefusedCount = 0;
             servedCount = 0;
             refusedCount = 0;
             peakRunningCount = runningCount;

@@ -6,10 +6,10 @@ import com.worthwise.routing.tenant.ContentionMonitor;
 /**
  * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
  *
- * <p>The window is infinite until the suspect's requests have queued for a second, it dominates a node's cost, and other workspaces
- * are active. Then each slow request of another workspace shrinks it, and each fast one enlarges it, which balances where about 3% are
+ * <p>The window is infinite until the suspect's requests have queued for a second, it demands twice as much of a node as the other
+ * workspaces together, and those are active. Then each slow request of another workspace shrinks it, and each fast one enlarges it, which balances where about 3% are
  * slow. A suspect that sends less than three times what is served can be the cluster's regular load, so it yields only to requests
- * that are late.
+ * that are late. If the others stay delayed nevertheless, a {@link FloodProbe} takes over.
  */
 final class FloodWindow {
     private static final int MIN_QUEUEING_PERIOD_COUNT = 4;
@@ -24,6 +24,9 @@ final class FloodWindow {
     /** About 16 refusals a second. Fewer are no flood, whatever their share. */
     private static final int MIN_FLOOD_REFUSED_COUNT = 20;
 
+    /** A workspace that demands less of every node is a part of the regular load, and cannot have caused an overload alone. */
+    private static final double MIN_DEMAND_RATIO = 2;
+
     private static final double SLOW_FACTOR = 0.75;
     private static final double FAST_FACTOR = 1.01;
     private static final double UNCONTENDED_FACTOR = 1.5;
@@ -36,12 +39,14 @@ final class FloodWindow {
     private static final double HISTORY_WEIGHT = 0.8;
 
     private final RequestKind kind;
+    private FloodProbe probe;
     private double size = Double.POSITIVE_INFINITY;
     private int queueingPeriodCount;
     private int quietPeriodCount;
     private int lateCount;
     private int fastPeriodCount;
     private int periodsWithoutOthersCount;
+    private int periodsWithoutWaitCount;
     private double recentServedCount;
     private double recentRefusedCount;
 
@@ -49,11 +54,21 @@ final class FloodWindow {
      * What the suspect's requests did in one period.
      *
      * @param queueing true if one was slow, was refused, or waited for the window
+     * @param waited true if one found the window full
+     * @param downstreamRefusedCount the part of {@code refusedCount} that the window had admitted
      */
-    record Demand(boolean queueing, int servedCount, int refusedCount, int peakRunningCount) {}
+    record Demand(
+            boolean queueing,
+            boolean waited,
+            int servedCount,
+            int refusedCount,
+            int downstreamRefusedCount,
+            int peakRunningCount,
+            double meanDurationNanos) {}
 
     FloodWindow(RequestKind kind) {
         this.kind = kind;
+        probe = new FloodProbe(kind);
     }
 
     /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
@@ -82,64 +97,101 @@ final class FloodWindow {
         }
         boolean flooding = recentRefusedCount > Math.max(MIN_FLOOD_REFUSED_COUNT, 2 * recentServedCount);
         if (!isLimited()) {
-            boolean sustained = quietPeriodCount < 2 && contention.dominant();
-            queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
-            lateCount = sustained
-                    ? lateCount
-                            + contention.counts().stream()
-                                    .mapToInt(LatencyCounts::getLateCount)
-                                    .sum()
-                    : 0;
-            if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT
-                    || contention.counts().isEmpty()) {
-                return;
-            }
-            double servedPerNano =
-                    recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
-            if (flooding) {
-                // The other workspaces' usual latency can be unknown, and shows only at a small window.
-                size = MIN_FLOOD_SIZE;
-            } else if (demand.peakRunningCount() < Math.max(MIN_BACKLOG_COUNT, servedPerNano * BACKLOG_NANOS)
-                    || lateCount < MIN_LATE_COUNT
-                    || computeFactor(contention, false) >= 1) {
-                return;
-            } else {
-                // By Little's law, this many running requests sustain the served rate without queueing.
-
-                size = Math.max(1, servedPerNano * (double) kind.queueingNanos);
-            }
+            size = computeInitialSize(demand, contention, flooding);
         }
+        if (isLimited()) {
+            adaptSize(demand, contention, flooding);
+        }
+    }
+
+    private double computeInitialSize(Demand demand, Contention contention, boolean flooding) {
+        boolean sustained = quietPeriodCount < 2 && isDemandExcessive(contention);
+        queueingPeriodCount = sustained ? queueingPeriodCount + 1 : 0;
+        lateCount = sustained
+                ? lateCount
+                        + contention.counts().stream()
+                                .mapToInt(LatencyCounts::getLateCount)
+                                .sum()
+                : 0;
+        if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT
+                || contention.counts().isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        if (flooding) {
+            // The other workspaces' usual latency can be unknown, and shows only at a small window.
+            return MIN_FLOOD_SIZE;
+        }
+        double servedPerNano = recentServedCount * (1 - HISTORY_WEIGHT) / (double) ContentionMonitor.PERIOD.toNanos();
+        if (demand.peakRunningCount() < Math.max(MIN_BACKLOG_COUNT, servedPerNano * BACKLOG_NANOS)
+                || lateCount < MIN_LATE_COUNT
+                || computeFactor(contention, false) >= 1) {
+            return Double.POSITIVE_INFINITY;
+        }
+        // By Little's law, this many running requests sustain the served rate without queueing.
+        return Math.max(1, servedPerNano * (double) kind.queueingNanos);
+    }
+
+    /** Returns true if the suspects would cost some node {@link #MIN_DEMAND_RATIO} times as much as the others, if nothing were refused. */
+    private boolean isDemandExcessive(Contention contention) {
+        double offeredRatio = 1 + recentRefusedCount / Math.max(1, recentServedCount);
+        return contention.costShare() * offeredRatio >= MIN_DEMAND_RATIO * (1 - contention.costShare());
+    }
+
+    private void adaptSize(Demand demand, Contention contention, boolean flooding) {
         // A window that the requests do not fill must not grow, or it would take long to become effective again.
         double maxSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
-        size = Math.clamp(
-                Math.min(size, maxSize) * computeFactor(contention, flooding),
-                flooding ? MIN_FLOOD_SIZE : Math.min(size, 1),
-                maxSize);
-        if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT) {
+        boolean drained = demand.peakRunningCount() <= 2 * size + 1;
+        if (probe.isRunning()) {
+            size = Math.min(maxSize, probe.computeNextSize(size, demand));
+        } else {
+            size = Math.clamp(
+                    Math.min(size, maxSize) * computeFactor(contention, flooding),
+                    flooding ? MIN_FLOOD_SIZE : Math.min(size, 1),
+                    maxSize);
+            probe.recordPeriod(
+                    drained && demand.refusedCount() > 0 && areOthersDelayed(contention),
+                    size,
+                    recentServedCount + recentRefusedCount,
+                    demand.meanDurationNanos());
+        }
+        periodsWithoutWaitCount = demand.waited() ? 0 : periodsWithoutWaitCount + 1;
+        if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT
+                || periodsWithoutWaitCount >= (probe.isRunning() ? MIN_QUEUEING_PERIOD_COUNT : IDLE_PERIOD_COUNT)) {
             size = Double.POSITIVE_INFINITY;
             queueingPeriodCount = 0;
             lateCount = 0;
+            periodsWithoutWaitCount = 0;
+            probe = new FloodProbe(kind);
         }
+    }
+
+    /** Returns true if more of the other workspaces' requests are late than the control permits, or most are slow. */
+    private static boolean areOthersDelayed(Contention contention) {
+        return contention.counts().stream()
+                .anyMatch(counts ->
+                        computeDelayFactor(counts, false) < 1 || 2 * counts.getSlowCount() > counts.getRequestCount());
     }
 
     private double computeFactor(Contention contention, boolean flooding) {
         if (periodsWithoutOthersCount >= IDLE_PERIOD_COUNT || (fastPeriodCount >= IDLE_PERIOD_COUNT && size < 1)) {
             return UNCONTENDED_FACTOR;
         }
-        if (!contention.dominant()) {
+        if (!contention.isDominant()) {
             return Math.pow(FAST_FACTOR, NOMINAL_REQUEST_COUNT);
         }
         return contention.counts().stream()
-                .mapToDouble(counts -> {
-                    int delayedCount = counts.getLateCount() + (flooding ? counts.getSlowCount() : 0);
-                    if (!flooding && counts.getSlowCount() == 0) {
-                        return UNCONTENDED_FACTOR;
-                    }
-                    double weight = Math.min(MAX_REQUEST_WEIGHT, NOMINAL_REQUEST_COUNT / counts.getRequestCount());
-                    return Math.pow(SLOW_FACTOR, weight * delayedCount)
-                            * Math.pow(FAST_FACTOR, weight * Math.max(0, counts.getRequestCount() - delayedCount));
-                })
+                .mapToDouble(counts -> computeDelayFactor(counts, flooding))
                 .min()
                 .orElse(1);
+    }
+
+    private static double computeDelayFactor(LatencyCounts counts, boolean flooding) {
+        if (!flooding && counts.getSlowCount() == 0) {
+            return UNCONTENDED_FACTOR;
+        }
+        int delayedCount = counts.getLateCount() + (flooding ? counts.getSlowCount() : 0);
+        double weight = Math.min(MAX_REQUEST_WEIGHT, NOMINAL_REQUEST_COUNT / counts.getRequestCount());
+        return Math.pow(SLOW_FACTOR, weight * delayedCount)
+                * Math.pow(FAST_FACTOR, weight * Math.max(0, counts.getRequestCount() - delayedCount));
     }
 }

@@ -123,6 +123,32 @@ class FloodSimulationTest {
                 .allMatch(reply -> reply.status() == 200);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"search", "put"})
+    void throttlingEndsAfterAnOverloadAlthoughTheOthersStaySlowForAnotherReason(String kind) {
+        sendTraffic(kind, 0, true, 6);
+        sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 6);
+        baseDelayNanos = 220_000_000;
+        sendTraffic(kind, CAPACITY_PER_SECOND * 4 / 5, true, 10);
+
+        assertThat(sendTraffic(kind, CAPACITY_PER_SECOND * 4 / 5, true, 10).flood())
+                .isNotEmpty()
+                .allMatch(reply -> reply.status() == 200);
+    }
+
+    @Test
+    void floodStaysThrottledWhileTheOthersAreSlowForAnotherReason() {
+        baseDelayNanos = 220_000_000;
+        long usualMillis = computePercentile(sendTraffic("search", 0, true, 6).others(), 99);
+        sendTraffic("search", 10 * CAPACITY_PER_SECOND, true, 5);
+
+        assertThat(computePercentile(
+                        sendTraffic("search", 10 * CAPACITY_PER_SECOND, true, 20)
+                                .others(),
+                        99))
+                .isLessThanOrEqualTo(2 * usualMillis);
+    }
+
     private static long computeWorkNanos(ByteString key) {
         return Keys.getWorkspaceId(key).equals("flood") ? FLOOD_WORK_NANOS : 1_000_000;
     }
