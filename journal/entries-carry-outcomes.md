@@ -5,7 +5,7 @@ Damage breaks this: a replay met a lost row or text, took a version or failed to
 Ten or so bug entries, from [the first](bugs/damaged-row-changes-replay.md) to [the last](bugs/refused-write-removes-readers.md), each added a hint, a prediction or a
 check, and four known issues remained. All of them guessed a fact that the leader could have recorded.
 
-**Decision.** The leader evaluates once, against the applied rows and an overlay of its appended entries. The entry has the new rows. [The manual](../docs/internals/log.md#writes) has the mechanics.
+**Decision.** The leader evaluates once, against the applied rows and an overlay of its appended entries. The entry has the new rows. [The package comment](../server/log/src/main/java/com/worthwise/log/write/package-info.java) has the mechanics.
 Deleted: `ConditionRecorder`, `UnappliedOperations`, `GrownRows`, `ReplayCheck`, the writing of hints, and the admission's own prediction of unapplied writes.
 
 ## Options

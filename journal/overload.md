@@ -2,7 +2,7 @@
 
 **Problem.** Above capacity, almost no write was refused and almost no search succeeded. The admission pools never filled, because
 the requests waited in socket buffers and accept queues. The same delay stalled Raft keepalives, so elections turned writes into 504s.
-[The design](../docs/internals/overload.md) has the resulting limits.
+[The design](../server/gateway/src/main/java/com/worthwise/gateway/admission/package-info.java) has the resulting limits.
 
 ## Measurements
 

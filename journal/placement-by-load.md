@@ -5,7 +5,7 @@
 On separate machines the cluster needed an operator ([cluster-bottlenecks.md](cluster-bottlenecks.md)). Splits counted a
 7 ms search like a 60 µs change, and placement counted an empty shard like a full one. The shards of one workspace shared
 machines while others idled. A growing shard was halved only at 4 million chunks, and then its copy could not catch up.
-Isolating a hot workspace copied its shards twice meanwhile. [control.md](../docs/internals/control.md) has the new rules.
+Isolating a hot workspace copied its shards twice meanwhile. [The planner's package comment](../server/control/src/main/java/com/worthwise/control/planner/package-info.java) has the new rules.
 
 ## Options
 

@@ -4,7 +4,7 @@
 processes of 1 GiB, the source of a split did refuse that message. Both targets then rebuilt the rest of their range from the log and pulled the vectors from the source.
 The split took 7 s, nothing was embedded again, and `verify` found no difference. The source does hold such a message in its heap. Smaller nodes were not tried.
 
-**Keyword postings on a nearly full disk.** By reading, their build waits below the disk's minimum of free space, as [the manual](../docs/internals/storage.md#disk-space) says.
+**Keyword postings on a nearly full disk.** By reading, their build waits below the disk's minimum of free space, as [the package comment](../server/runtime/src/main/java/com/worthwise/runtime/disk/package-info.java) says.
 It would otherwise take the space that the log needs. The replica's feed waits at the same threshold. This was not run.
 
 **The score of a replaced title.** A hit whose text also matches keeps that score while the text store lags. The response reports the title's change as not yet

@@ -8,7 +8,7 @@ embedder also kept its shards for 35 s.
 
 ## Decision
 
-A verdict is stored with a row that retries it, so it can be quick and wrong. [The manual](../docs/internals/embedder.md#failing-calls) has the rules.
+A verdict is stored with a row that retries it, so it can be quick and wrong. [The package comment](../server/vector/src/main/java/com/worthwise/vector/embedding/package-info.java) has the rules.
 `RefusalCheck`, `EmbedderHealth`, `EmbedderOutageDetector` and all probe texts are gone.
 
 The design was expected to delete more code than it added. It did not: the retry rows, the replacement of a vector and the quicker handover are new, and three kinds of inference had to stay.

@@ -3,7 +3,7 @@
 ## Problem
 
 An edit wrote 44 KB in the scale model, against a target of 20, and nothing said what wrote them. The engine now counts its
-[I/O by source](../docs/internals/storage.md#metrics). KB for an edit, from one run each:
+[I/O by source](../server/storage/src/main/java/com/worthwise/storage/file/package-info.java). KB for an edit, from one run each:
 
 | | Before | After: first 5 minutes | After: next 5 minutes |
 |---|---|---|---|

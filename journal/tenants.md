@@ -3,7 +3,7 @@
 ## A flood of one workspace
 
 **Problem.** Pools counted requests and bytes, so one workspace's costly searches saturated the cores within its share. Small workspaces' search p99 rose to 111 to 752 ms,
-and the flood's refusals took 0.6 to 1.1 s. [The design](../docs/internals/overload.md#floods) has the rules.
+and the flood's refusals took 0.6 to 1.1 s. [The design](../server/gateway/src/main/java/com/worthwise/gateway/admission/package-info.java) has the rules.
 
 | Option | Outcome |
 |---|---|

@@ -15,7 +15,7 @@ component inferred the fork from a jump in a term, an epoch or a version. Wall c
 ## The design
 
 Each node stores a timeline, with the IDs of its ancestors and of the timelines that an operator gave up for it. The transport refuses requests from another one.
-A partition without a majority continues under a new ID. [The controller's page](../docs/internals/control.md#timelines-and-replacements) has the rules.
+A partition without a majority continues under a new ID. [The package comment](../server/control/src/main/java/com/worthwise/control/recovery/package-info.java) has the rules.
 The options below were compared by reading the code. None was measured.
 
 | Question | Chosen | Rejected |

@@ -6,7 +6,7 @@ size, and tested a filter entry by entry.
 **Method.** 200 queries of 4 to 30 words, recall against float32 brute force, with the gateway's candidate counts. Counts are
 exact. Recall at 10 has a sampling error of about 0.005. The machine was shared and overloaded, so no times are given. The
 comparisons used a throwaway program with 8 chunks for each page. `benchmarks/vector-index` uses the benchmark's pages, and
-its figures are in `docs/internals/index.md`. No size above 10 million chunks was run.
+its figures are in [vector-residual-planes.md](vector-residual-planes.md). No size above 10 million chunks was run.
 
 ## Old and new
 

@@ -40,3 +40,25 @@ model, a shard's search scored 23 full codes on average.
   recall fell to 0.94. Such searches now have margins 1.3 times as wide.
 - **Wrong guess:** that the recall of 0.93 on random vectors came from the shortlist's limit. A limit of 30,000 left recall at 10 unchanged. Six bits
   are too few for such data, and with refined codes it is 0.974.
+
+## Recall and cost by filter shape
+
+`benchmarks/vector-index CHUNK_COUNT [FILTER_SHAPE...]` builds one index of reference text, and prints recall against float32
+brute force, codes read and CPU time for each filter shape. This is one run with 5 million chunks and two residual planes, on 4 cores of a busy
+virtual machine with AMD EPYC cores. Each cell has `top_k` 10 and 50. CPU is relative to alternating searches without a filter, which took 3.3 ms.
+
+| Shape | Recall | Full codes | Without planes | CPU |
+|---|---|---|---|---|
+| `reference` | 0.968, 0.971 | 22, 82 | 117, 393 | 1.0, 1.0 |
+| `many-principals` | 0.978, 0.969 | 21, 80 | 93, 314 | 1.7, 1.6 |
+| `reader-lists` | 0.975, 0.971 | 20, 77 | 81, 267 | 1.4, 1.2 |
+| `guest` | 0.986, 0.991 | 21, 79 | 90, 213 | 0.4, 0.3 |
+| `own-topics` | 0.979, 0.973 | 21, 80 | 92, 300 | 1.3, 1.2 |
+| `other-topics` | 0.964, 0.967 | 52, 182 | 5,205, 9,380 | 8.9, 8.5 |
+| `unique-value` | 1.000, 1.000 | 5, 6 | 6, 6 | 0.06, 0.04 |
+| `range` | 0.978, 0.964 | 21, 79 | 92, 335 | 2.4, 2.1 |
+| `revocation` | 0.976, 0.971 | 20, 77 | 78, 261 | 1.3, 1.2 |
+
+One of four shards of 15 million chunks reads 350,000 sign codes in [3.5 to 5.7 ms](vector-scan-at-15-million.md) on that machine, for a merged recall of 0.955 and 0.959.
+
+At 15 million chunks, the shape `other-topics` cost 8.5 times a search without a filter, and `range` 1.7 to 2.0 times.

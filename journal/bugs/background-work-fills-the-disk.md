@@ -12,7 +12,7 @@ copies and migrations, and in the feed of a store node, whose free space no log 
 
 **Fix.**
 
-- `DiskSpace` admits all such work, by the rules in [storage.md](../../docs/internals/storage.md#disk-space). A refusal is no
+- `DiskSpace` admits all such work, by the rules in [the package comment](../../server/runtime/src/main/java/com/worthwise/runtime/disk/package-info.java). A refusal is no
   disk failure: the replica keeps serving, the work is retried, and `compact` names the cause.
 - A vector merge also checks the space as it writes, because its estimate can be low, and deletes its output when it fails.
 - RocksDB's `SstFileManager` postpones compactions. Its limit also fails flushes, so the limit includes a huge buffer that only compactions must keep free.

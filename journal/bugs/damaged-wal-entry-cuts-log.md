@@ -18,7 +18,7 @@ acknowledged writes were gone, a deleted page was back, and versions were issued
 
 ## Fix
 
-`docs/internals/consensus.md` describes the design. A manifest beside the segments says how far each log durably reached. Salvaged
+The package comment of `consensus.wal` describes the design. A manifest beside the segments says how far each log durably reached. Salvaged
 records are stored before the WAL is cut. Each record carries its predecessor's term. Replicas report what they lost, and the group
 waits unless the entry returns or provably never committed. A forced recovery keeps the commands after the gap. Reading the WAL
 again for a corrupt database had the same silent cut, and now salvages the entries on the heap.

@@ -48,7 +48,7 @@ These runs failed. The three that finished had no violation.
 
 The bulk load ran at 10,600 chunks/s for a server core, against a target of 20,000; [the journal](../vector-write-cpu.md#bulk-import)
 shows the limit. It left 3,314 bytes for a chunk. Disk use grows with the write rate of a node, because
-[collection has a bandwidth budget](../../docs/internals/runtime.md#blob-files). The journal shows where [the CPU and the disk space](../roofline.md)
+[collection has a bandwidth budget](../../server/storage/src/main/java/com/worthwise/storage/blob/package-info.java). The journal shows where [the CPU and the disk space](../roofline.md)
 and [a search's time](../search-threads.md) go.
 
 ## Node faults at the peak

@@ -20,8 +20,8 @@ Their network is tunnelled, with a round trip of 2 to 3 ms, and the tunnel takes
 Single machines at times lost over 40% of their CPU to the host (steal time), and their speeds can differ by a factor of two.
 Each figure is from one run.
 
-Except for the last power-loss run, all runs precede [deltas](../../docs/internals/log.md#deltas), the throttled catch-up and the current
-[collection budget](../../docs/internals/runtime.md#blob-files), which uses more disk on a busy node.
+Except for the last power-loss run, all runs precede [deltas](../../server/protocol/src/main/java/com/worthwise/protocol/text/package-info.java), the throttled catch-up and the current
+[collection budget](../../server/storage/src/main/java/com/worthwise/storage/blob/package-info.java), which uses more disk on a busy node.
 
 Each machine runs one `worthwise node` without TLS, and with default settings unless stated. The runs at `45cc391`, `00993c6` and
 `95e1b72` had `-Xms` equal to `-Xmx`, and `-XX:+AlwaysPreTouch`. A fake embedder runs beside each node. The generators have their
@@ -111,7 +111,7 @@ role, while power losses dropped their unsynced writes.
 | `01183f4` | One machine once, and all three in quick succession twice. One machine was lost after the first of those, and an empty one replaced it | 288,431 | 0 | 0 |
 | `832b78f` with `be2ac4e` | One machine twice, all three at once three times | 370,856 | 0 | 0 |
 
-Only the last run has the current [blob files](../../docs/internals/runtime.md#blob-files) and [deltas](../../docs/internals/log.md#deltas). It used machines
+Only the last run has the current [blob files](../../server/storage/src/main/java/com/worthwise/storage/blob/package-info.java) and [deltas](../../server/protocol/src/main/java/com/worthwise/protocol/text/package-info.java). It used machines
 of 2 cores, `--write-rate 700 --duration 6m --dimensions 64`, `log.initial_partition_count=2`, `raft.wal_checkpoint_bytes=32MiB` and
 `store.flush_interval=10s`. A third of its 155,979 acknowledged writes were deltas. Each power loss dropped 4 to 9 MB from a
 machine's blob files, and no replica was found corrupt or rebuilt. The final audit compared the text of every page.

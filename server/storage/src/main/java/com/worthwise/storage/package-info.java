@@ -1,2 +1,35 @@
-/** The storage engine, which implements the {@code Disk} of a node on a volume and a row store. */
+/**
+ * The storage engine, which implements the {@code Disk} of a node. {@link StorageEngine} stands on two interfaces, and
+ * everything above them also runs in simulations. A {@code file.Volume} has files and directories, and the simulator's
+ * tears and loses unsynced sectors, loses unsynced directory changes, and flips bits. A {@link RowStore} has sorted
+ * rows with an atomic flush. It is RocksDB on a real node, and in the simulator sorted maps that flush at random, with
+ * damage to single rows.
+ *
+ * <p>A database whose rows refer to other files has a flush hook, which makes those files durable first. Blob files and
+ * the journal of extents use it.
+ *
+ * <p>Small files are replaced atomically and carry a CRC-32C. A start deletes temporary files, and calls fsync on the
+ * secret and on every directory in and above the data directory. It skips {@code lost+found} and hidden entries.
+ *
+ * <h2>Memory</h2>
+ *
+ * <p>All databases of a node share the engine's part of {@code storage.memory}:
+ *
+ * <ul>
+ *   <li>75% is RocksDB's cache of data, index and filter blocks. Its memtables take up to 60% of that.
+ *   <li>12.5% holds the text store's blob references, which a replica loads when it opens, while there is room.
+ *   <li>7.5% is the row cache, and 5% the chunk cache of the text store.
+ *   <li>The write-back buffers take another 1/16, on the heap.
+ * </ul>
+ *
+ * <p>At 80% of their budget, the largest write-back buffer is drained and the largest memtables are flushed
+ * ({@link BufferBudget}). At 100%, writers wait. {@code worthwise_storage_memory_bytes} is the size of RocksDB's cache
+ * and of its pinned part, and {@code worthwise_storage_stalls_seconds} measures the waits for flushes.
+ *
+ * <h2>Erasure</h2>
+ *
+ * <p>{@code Database.eraseObsoleteData} packs every blob file with garbage, sweeps the interned parts, waits for
+ * earlier snapshots and cursors, compacts every table, replaces the manifest, and waits until the old files are
+ * deleted. It rewrites nothing if the database is unchanged since the last call.
+ */
 package com.worthwise.storage;

@@ -9,5 +9,8 @@
  * inputs look like one that refuses them.
  *
  * <p>A server may refuse any synthetic input of these checks. That never stops embedding.
+ *
+ * <p>The controller keeps a {@code ModelRecord} for each embedder, and each node keeps a copy in the file
+ * {@code embedding-model} or {@code embedding-model-NAME}.
  */
 package com.worthwise.embedder.check;

@@ -1,4 +1,12 @@
-/** The bounded and fair queues that several roles place in front of a slow consumer. */
+/**
+ * The queues and windows that several roles place in front of a slow consumer. {@link FairQueue} serves workspaces in
+ * turn.
+ *
+ * <p>A fixed bound limits memory, but is too large to limit delay. So a stage that can be the bottleneck also has a
+ * {@link CongestionWindow}: the work that its consumer has completed in the last 2 s, scaled to the target delay, and
+ * at least 128 operations. The gateway's {@code PutThrottle} and {@code SearchThrottle}, and the log's
+ * {@code BacklogAdmission}, each use one.
+ */
 @NullMarked
 package com.worthwise.routing.queue;
 

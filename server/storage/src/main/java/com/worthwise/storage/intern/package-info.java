@@ -8,5 +8,9 @@
  *
  * The key of a part is derived from its whole content and its scope, so it can never name another part, on any replica and
  * after any crash, and a write needs no read. There are no reference counts: a sweep deletes the parts that no row refers to.
+ *
+ * <p>A part is interned from 256 bytes, and the scope of a reader list is its workspace. Tombstones hold references
+ * too. A row of an earlier release keeps its list until it is written again. {@link PartSweeper} runs in every erasure,
+ * after a large deletion, and once the added parts reach 4 MiB and half of what the last sweep has read.
  */
 package com.worthwise.storage.intern;

@@ -39,7 +39,7 @@ public record Deployment(int zoneCount, boolean tls, double erasureMbPerSecond, 
     /** Returns the settings that need no file. Erasure runs by the nodes' own timers, as it does at the full size. */
     Map<String, String> computeSettings(BenchmarkSetup setup, int nodeCount) {
         long intervalSeconds = computeErasureIntervalSeconds(setup, nodeCount);
-        // This inverts the timer of docs/internals/erasure.md.
+        // This inverts the timer of NodeEraser.
         long reserveSeconds = Math.max(
                 intervalSeconds / 3,
                 Math.min(intervalSeconds, Duration.ofHours(1).toSeconds()));

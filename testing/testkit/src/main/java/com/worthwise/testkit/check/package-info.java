@@ -1,2 +1,5 @@
-/** The promises, and the rules that every search response must meet, for the benchmark and the scenarios alike. */
+/**
+ * The checks that the benchmark and the scenarios share. {@link Promise} names each guarantee, {@link SearchRules} has
+ * the rules that every search response must meet, and {@link Violations} counts the failures by promise.
+ */
 package com.worthwise.testkit.check;

@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * The best chunks of one search, from the exact scores of every chunk that it may return. It fuses them by the formula in
- * docs/internals/keyword.md, and shares no code with the gateway. Thread-safe.
+ * the package gateway.search, and shares no code with the gateway. Thread-safe.
  */
 final class ExactRanking {
     /** The order of summation differs between interpreted and compiled code. */
