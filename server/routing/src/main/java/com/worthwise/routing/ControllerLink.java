@@ -16,6 +16,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.IntervalLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -43,7 +44,7 @@ public final class ControllerLink {
     private final ReplicaGroupClient controller;
     private final List<Participant> participants = new ArrayList<>();
     private List<String> controllerAddresses;
-    private long nextFailureLogMillis = Long.MIN_VALUE;
+    private final IntervalLimiter failureLogLimiter = new IntervalLimiter(FAILURE_LOG_INTERVAL.toMillis());
 
     /** A role that reports to the controller. It is called on the link's loop and must not block. */
     public interface Participant {
@@ -139,11 +140,9 @@ public final class ControllerLink {
     }
 
     private void reportFailure(RpcException failure) {
-        long nowMillis = environment.getClock().getMonotonicMillis();
-        if (nowMillis < nextFailureLogMillis) {
+        if (!failureLogLimiter.tryAcquire(environment.getClock().getMonotonicMillis())) {
             return;
         }
-        nextFailureLogMillis = nowMillis + FAILURE_LOG_INTERVAL.toMillis();
         if (failure.getStatus() == RpcStatus.REJECTED) {
             LOGGER.error("the controller refuses this node: {}", failure.getMessage());
         } else {

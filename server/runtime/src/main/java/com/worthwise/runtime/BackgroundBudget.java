@@ -1,7 +1,6 @@
 package com.worthwise.runtime;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The bytes per second that all background I/O of a node shares. Thread-safe. The rate falls while requests are delayed, and
@@ -24,7 +23,6 @@ public final class BackgroundBudget {
     /** Half of the 200 ms that a search may take. Garbage collections alone delay 1% of the reads by a quarter. */
     private static final long MAX_READ_DELAY_MILLIS = 100;
 
-    private static final double MAX_SLOW_READ_SHARE = 0.01;
     private static final long MAX_QUEUEING_MILLIS = 5;
 
     /** Work that ran above the rate delays other work by at most this time after it has ended. */
@@ -33,8 +31,7 @@ public final class BackgroundBudget {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
     private final Clock clock;
-    private final LongAdder readCount = new LongAdder();
-    private final LongAdder slowReadCount = new LongAdder();
+    private final SlowReadCounter slowReads = new SlowReadCounter(MAX_READ_DELAY_MILLIS);
     private long windowStartMillis;
     private long lastLimitedMillis;
     private long minQueueingMillis = -1;
@@ -51,10 +48,7 @@ public final class BackgroundBudget {
 
     /** {@code delayMillis} is the part of a store read's latency that is near zero on an idle node. */
     public void recordRead(long delayMillis) {
-        readCount.increment();
-        if (delayMillis > MAX_READ_DELAY_MILLIS) {
-            slowReadCount.increment();
-        }
+        slowReads.recordRead(delayMillis);
     }
 
     /** The signal of LEDBAT (RFC 6817): a copy's round trip above the lowest of that copy. */
@@ -111,7 +105,7 @@ public final class BackgroundBudget {
         if (nowMillis - windowStartMillis < WINDOW_MILLIS) {
             return;
         }
-        readsDelayed = (double) slowReadCount.sumThenReset() > MAX_SLOW_READ_SHARE * (double) readCount.sumThenReset();
+        readsDelayed = slowReads.endWindow();
         lastLimitedMillis = limited ? windowStartMillis : lastLimitedMillis;
         if (nowMillis - lastLimitedMillis > EXPIRY_MILLIS) {
             bytesPerSecond = INITIAL_BYTES_PER_SECOND;

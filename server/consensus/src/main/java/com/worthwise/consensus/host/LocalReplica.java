@@ -286,8 +286,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     /** Deletes the replica if it is not a member. Completes once it is known to stay, or is closed. */
-    CompletableFuture<?> checkStanding(List<String> extraAddresses) {
-        return this.<Boolean>callOnLoop(kept -> getLifecycle().checkStanding(extraAddresses, () -> kept.complete(true)))
+    CompletableFuture<?> checkMembershipStatus(List<String> extraAddresses) {
+        return this.<Boolean>callOnLoop(
+                        kept -> getLifecycle().checkMembershipStatus(extraAddresses, () -> kept.complete(true)))
                 .exceptionallyCompose(_ -> closeFuture.thenApply(_ -> false));
     }
 

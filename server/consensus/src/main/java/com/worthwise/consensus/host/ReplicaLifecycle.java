@@ -38,6 +38,7 @@ import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.runtime.timing.IntervalLimiter;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.HashSet;
@@ -73,7 +74,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
-    private static final long STANDING_CHECK_INTERVAL_MILLIS = 1000;
+    private static final long MEMBERSHIP_CHECK_INTERVAL_MILLIS = 1000;
     private static final Duration LOST_ENTRY_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
     private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
@@ -109,10 +110,10 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private boolean trusted;
     private boolean serving;
     private boolean stopping;
-    private boolean checkingStanding;
+    private boolean checkingMembershipStatus;
     private long applyingIndex;
-    private long nextStandingCheckMillis;
-    private long nextWarningMillis;
+    private long nextMembershipCheckMillis;
+    private final IntervalLimiter waitWarningLimiter = new IntervalLimiter(WAIT_WARNING_INTERVAL_MILLIS);
     private long nextHandoverMillis;
 
     ReplicaLifecycle(
@@ -142,8 +143,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         this.startedWithLostLog = content.isEmpty()
                 || !context.host().wal.wasIntactAtStart()
                 || context.host().seal.provesOutdated(context.log().getLogId());
-        this.nextStandingCheckMillis = startMillis + STANDING_CHECK_INTERVAL_MILLIS;
-        this.nextWarningMillis = startMillis + WAIT_WARNING_INTERVAL_MILLIS;
+        this.nextMembershipCheckMillis = startMillis + MEMBERSHIP_CHECK_INTERVAL_MILLIS;
+        waitWarningLimiter.startInterval(startMillis);
         this.nextHandoverMillis = startMillis;
     }
 
@@ -257,20 +258,19 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         contacts.recordLoopProgress();
         long nowMillis = context.getNowMillis();
         if (engine != null) {
-            nextWarningMillis = nowMillis + WAIT_WARNING_INTERVAL_MILLIS;
+            waitWarningLimiter.startInterval(nowMillis);
             maintainEngine(engine, nowMillis);
-        } else if (nowMillis >= nextWarningMillis) {
-            nextWarningMillis = nowMillis + WAIT_WARNING_INTERVAL_MILLIS;
+        } else if (waitWarningLimiter.tryAcquire(nowMillis)) {
             LOGGER.warn("not serving: {}: {}", context.describeReplica(), describeWait());
         }
         if (restartRule != null || !leadership.getLeaderAddress().isEmpty()) {
-            nextStandingCheckMillis = nowMillis + STANDING_CHECK_INTERVAL_MILLIS;
-        } else if (nowMillis >= nextStandingCheckMillis && !checkingStanding) {
+            nextMembershipCheckMillis = nowMillis + MEMBERSHIP_CHECK_INTERVAL_MILLIS;
+        } else if (nowMillis >= nextMembershipCheckMillis && !checkingMembershipStatus) {
             // A leader stops writing to a replica that it removes, so the replica has to ask.
-            checkingStanding = true;
-            checkStanding(List.of(), () -> {
-                checkingStanding = false;
-                nextStandingCheckMillis = context.getNowMillis() + STANDING_CHECK_INTERVAL_MILLIS;
+            checkingMembershipStatus = true;
+            checkMembershipStatus(List.of(), () -> {
+                checkingMembershipStatus = false;
+                nextMembershipCheckMillis = context.getNowMillis() + MEMBERSHIP_CHECK_INTERVAL_MILLIS;
             });
         }
         limitRecoveredIndex();
@@ -282,8 +282,8 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     /** Asks once whether the replica is a member. It has the replica deleted if not, and runs {@code ifKept} if so. */
-    void checkStanding(List<String> extraAddresses, Runnable ifKept) {
-        new StandingCheck(extraAddresses, ifKept).start();
+    void checkMembershipStatus(List<String> extraAddresses, Runnable ifKept) {
+        new MembershipCheck(extraAddresses, ifKept).start();
     }
 
     /** Returns true if the replica waits under the restart rule, and can found no group. */
@@ -640,7 +640,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                     CatchUp finished = catchUp;
                     // The source can have been forced to continue alone, and the other members must not form a second
                     // group.
-                    checkStanding(List.of(), () -> {
+                    checkMembershipStatus(List.of(), () -> {
                         if (finished != null && finished.equals(catchUp)) {
                             resumeRaft();
                         }
@@ -745,11 +745,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     /** One round of reports outside the restart rule. */
-    private final class StandingCheck {
+    private final class MembershipCheck {
         private final MemberStatusQuery statusQuery;
         private final Runnable ifKept;
 
-        StandingCheck(List<String> extraAddresses, Runnable ifKept) {
+        MembershipCheck(List<String> extraAddresses, Runnable ifKept) {
             this.statusQuery =
                     new MemberStatusQuery(context, createReports(extraAddresses), false, this::evaluateReports);
             this.ifKept = ifKept;

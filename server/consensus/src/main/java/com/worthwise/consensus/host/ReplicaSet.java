@@ -174,7 +174,8 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         LocalReplica<S> replica = replicasByGroupId.get(groupId);
         return replica == null
                 ? CompletableFuture.completedFuture(true)
-                : replica.checkStanding(memberAddresses).thenApply(_ -> !replicasByGroupId.containsKey(groupId));
+                : replica.checkMembershipStatus(memberAddresses)
+                        .thenApply(_ -> !replicasByGroupId.containsKey(groupId));
     }
 
     @Override

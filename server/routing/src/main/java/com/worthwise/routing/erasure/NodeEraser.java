@@ -14,6 +14,7 @@ import com.worthwise.routing.ControllerLink;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.timing.IntervalLimiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -55,6 +56,8 @@ public final class NodeEraser implements ControllerLink.Participant {
     private final EventLoop loop;
     private final Counter completedPasses;
     private final long maxDelayMillis;
+    private final long waitLogIntervalMillis;
+    private final IntervalLimiter waitLogLimiter;
     /** Keeps the nodes that hold the replicas of one shard from erasing at the same time. */
     private final long jitterMillis;
 
@@ -62,7 +65,6 @@ public final class NodeEraser implements ControllerLink.Participant {
     private volatile @Nullable RequestedPass requested;
     private @Nullable ErasurePass periodicPass;
     private @Nullable ErasurePass receiptPass;
-    private long nextWaitLogMillis = Long.MIN_VALUE;
     private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
 
     private record RequestedPass(String operationId, ErasurePass pass) {}
@@ -77,6 +79,8 @@ public final class NodeEraser implements ControllerLink.Participant {
                 .register(environment.getMeterRegistry());
         maxDelayMillis =
                 environment.getSettings().get(ClusterSettings.ERASURE_MAX_DELAY).toMillis();
+        waitLogIntervalMillis = Math.min(WAIT_LOG_INTERVAL_MILLIS, maxDelayMillis / 8);
+        waitLogLimiter = new IntervalLimiter(waitLogIntervalMillis);
         jitterMillis = environment.createRandom().nextLong(maxDelayMillis / 12 + 1);
         record = ErasureRecord.newBuilder()
                 .setStartWallClockMillis(environment.getClock().getWallClockMillis())
@@ -226,12 +230,10 @@ public final class NodeEraser implements ControllerLink.Participant {
     /** A pass starts long before its deadline, so the operator has time to remove the cause. */
     private void logWaitReason() {
         ErasurePass pass = periodicPass != null ? periodicPass : receiptPass;
-        long intervalMillis = Math.min(WAIT_LOG_INTERVAL_MILLIS, maxDelayMillis / 8);
         long nowMillis = environment.getClock().getMonotonicMillis();
-        if (pass == null || getElapsedMillis(pass) < intervalMillis || nowMillis < nextWaitLogMillis) {
+        if (pass == null || getElapsedMillis(pass) < waitLogIntervalMillis || !waitLogLimiter.tryAcquire(nowMillis)) {
             return;
         }
-        nextWaitLogMillis = nowMillis + intervalMillis;
         String reason = pass.getWaitReason();
         if (!reason.isEmpty()) {
             LOGGER.warn(

@@ -2,10 +2,10 @@ package com.worthwise.store.shared;
 
 import com.worthwise.protocol.message.CopyRowsResponse;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.SlowReadCounter;
 import com.worthwise.runtime.Throttle;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Shares a node's memory and bandwidth among its copies. Thread-safe. Unless a rate is configured, the rate grows by a
@@ -16,7 +16,6 @@ public final class CopyBudget {
     /** A tenth of the 200 ms that a search may take. */
     private static final long MAX_READ_DELAY_MILLIS = 20;
 
-    private static final double MAX_SLOW_READ_SHARE = 0.01;
     private static final double MIN_SPEEDUP = 0.25;
     private static final double MAX_SPEEDUP = 32;
     private static final double SPEEDUP_GROWTH = 1.25;
@@ -27,8 +26,7 @@ public final class CopyBudget {
 
     private final Clock clock;
     private final boolean automatic;
-    private final LongAdder readCount = new LongAdder();
-    private final LongAdder slowReadCount = new LongAdder();
+    private final SlowReadCounter slowReads = new SlowReadCounter(MAX_READ_DELAY_MILLIS);
     private final AtomicInteger copyCount = new AtomicInteger();
     private long windowStartMillis;
     private boolean congested;
@@ -44,10 +42,7 @@ public final class CopyBudget {
 
     /** {@code delayMillis} is the part of a read's latency that is near zero on an idle node. */
     public void recordRead(long delayMillis) {
-        readCount.increment();
-        if (delayMillis > MAX_READ_DELAY_MILLIS) {
-            slowReadCount.increment();
-        }
+        slowReads.recordRead(delayMillis);
     }
 
     public void addCopy() {
@@ -87,7 +82,7 @@ public final class CopyBudget {
             return;
         }
         windowStartMillis += elapsedMillis;
-        congested = (double) slowReadCount.sumThenReset() > MAX_SLOW_READ_SHARE * (double) readCount.sumThenReset();
+        congested = slowReads.endWindow();
         if (elapsedMillis > 8 * WINDOW_MILLIS) {
             // The rate of an earlier copy says nothing about the present load.
             speedup = 1;

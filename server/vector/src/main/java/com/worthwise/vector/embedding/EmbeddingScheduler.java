@@ -9,6 +9,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.timing.IntervalLimiter;
 import com.worthwise.vector.embedding.EmbedderCall.Purpose;
 import com.worthwise.vector.embedding.EmbedderCall.Request;
 import com.worthwise.vector.metrics.VectorMetrics;
@@ -65,7 +66,7 @@ public final class EmbeddingScheduler {
 
     private long lingerUntilMillis = Long.MIN_VALUE;
     private long nextIdleTestMillis = Long.MIN_VALUE;
-    private long nextLogMillis = Long.MIN_VALUE;
+    private final IntervalLimiter failureLogLimiter = new IntervalLimiter(LOG_INTERVAL_MILLIS);
     private long wakeUpMillis = Long.MAX_VALUE;
     private boolean outageCheckScheduled;
     private boolean outageReported;
@@ -302,8 +303,7 @@ public final class EmbeddingScheduler {
                 : new EmbeddingException(EmbeddingException.Kind.RETRYABLE, cause.toString());
         slots.removeCall(call);
         excerptCheck.recordResult(call, false);
-        if (nowMillis >= nextLogMillis) {
-            nextLogMillis = nowMillis + LOG_INTERVAL_MILLIS;
+        if (failureLogLimiter.tryAcquire(nowMillis)) {
             LOGGER.atLevel(failure.getKind() == EmbeddingException.Kind.CONFIGURATION ? Level.ERROR : Level.WARN)
                     .log(
                             "embedder call failed and will be retried: inputCount={} {}",
