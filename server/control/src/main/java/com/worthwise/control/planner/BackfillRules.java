@@ -6,7 +6,6 @@ import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
-import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +44,7 @@ final class BackfillRules {
         StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
         List<ShardDescriptor> currentShards =
                 ShardTables.findShards(partition.descriptor(), Role.VECTOR, shard.getRange());
-        if (currentShards.size() < 2
-                || round.hasStep(stepTarget)
-                || Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
-                || shard.getReplicasList().stream()
-                        .noneMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
-                || !pool.hasSourceCapacity(
-                        Transitions.listAddresses(shard.getReplicasList()), NodePool.Priority.REQUIRED)) {
+        if (currentShards.size() < 2 || !round.isReadyToSplit(partition, shard, pool)) {
             return;
         }
         ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);

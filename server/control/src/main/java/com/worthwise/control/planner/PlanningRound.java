@@ -89,6 +89,16 @@ final class PlanningRound {
         return stepsByStepTarget.get(stepTarget);
     }
 
+    /** Returns true if {@code shard} has no step or transition, and a serving replica that {@code pool} can copy from. */
+    boolean isReadyToSplit(PartitionView partition, ShardDescriptor shard, NodePool pool) {
+        return !hasStep(StepTarget.ofShard(partition.getPartitionId(), shard))
+                && !Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
+                && shard.getReplicasList().stream()
+                        .anyMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
+                && pool.hasSourceCapacity(
+                        Transitions.listAddresses(shard.getReplicasList()), NodePool.Priority.REQUIRED);
+    }
+
     boolean hasStepInPartition(long partitionId) {
         return partitionsWithSteps.contains(partitionId);
     }

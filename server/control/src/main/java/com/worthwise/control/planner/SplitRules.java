@@ -12,7 +12,6 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.protocol.message.StoreReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,13 +124,8 @@ final class SplitRules {
             PlanningRound round, PartitionView partition, ShardDescriptor shard, List<KeyRange> ranges) {
         NodePool pool = round.getPool(shard.getStore());
         StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
-        if (round.hasStep(stepTarget)
-                || round.findStep(StepTarget.ofGroup(stepTarget.partitionId())) instanceof Step.SplitPartition
-                || Transitions.indexBySource(partition.descriptor()).containsKey(shard.getShardId())
-                || shard.getReplicasList().stream()
-                        .noneMatch(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
-                || !pool.hasSourceCapacity(
-                        Transitions.listAddresses(shard.getReplicasList()), NodePool.Priority.REQUIRED)) {
+        if (round.findStep(StepTarget.ofGroup(stepTarget.partitionId())) instanceof Step.SplitPartition
+                || !round.isReadyToSplit(partition, shard, pool)) {
             return;
         }
         ReplicaLoad load = ReplicaLoad.ofShard(partition, shard);
