@@ -3,23 +3,11 @@ package com.worthwise.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.runtime.BackgroundBudget;
-import com.worthwise.runtime.Clock;
+import com.worthwise.simulator.ManualClock;
 import org.junit.jupiter.api.Test;
 
 class FileCopyRateTest {
-    private long nowNanos;
-
-    private final Clock clock = new Clock() {
-        @Override
-        public long getMonotonicNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallClockMillis() {
-            return 0;
-        }
-    };
+    private final ManualClock clock = new ManualClock();
 
     @Test
     void risesUntilReadsAreDelayedOrPacketsQueue() {
@@ -46,7 +34,7 @@ class FileCopyRateTest {
             mebibyteCount += clock.getMonotonicMillis() >= endMillis - 1000 ? 1 : 0;
             rate.getBudget().recordRead(readDelayMillis);
             rate.getBudget().recordQueueing(queueingMillis);
-            nowNanos += rate.reserveReceiving(1 << 20).toNanos();
+            clock.advanceTime(rate.reserveReceiving(1 << 20));
         }
         return mebibyteCount;
     }

@@ -3,23 +3,13 @@ package com.worthwise.gateway.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.routing.tenant.WorkspaceRankings;
-import com.worthwise.runtime.Clock;
+import com.worthwise.simulator.ManualClock;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RateBucketsTest {
-    private long nowNanos;
-    private final Clock clock = new Clock() {
-        @Override
-        public long getMonotonicNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallClockMillis() {
-            return 0;
-        }
-    };
+    private final ManualClock clock = new ManualClock();
     private final RateBuckets buckets = new RateBuckets(clock, _ -> 100);
 
     @Test
@@ -39,9 +29,9 @@ class RateBucketsTest {
     void repaysWhatOtherGatewaysHaveAdmittedAboveTheRate() {
         buckets.applyReport(List.of(WorkspaceRankings.createValue("busy", 300)));
 
-        nowNanos += 2_000_000_000;
+        clock.advanceTime(Duration.ofSeconds(2));
         assertThat(buckets.tryAcquire("busy")).isFalse();
-        nowNanos += 20_000_000;
+        clock.advanceTime(Duration.ofMillis(20));
         assertThat(buckets.tryAcquire("busy")).isTrue();
     }
 }

@@ -2,7 +2,8 @@ package com.worthwise.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.runtime.Clock;
+import com.worthwise.simulator.ManualClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,27 +11,17 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 /** One thread serves the queue, and a read takes 6 ms. */
-final class ReadQueueTest implements Clock {
+final class ReadQueueTest {
     private static final long READ_MILLIS = 6;
     private static final long MAX_WAIT_MILLIS = 1000;
 
+    private final ManualClock clock = new ManualClock();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> reservedTasks = new ArrayDeque<>();
-    private final ReadQueue queue = new ReadQueue(this, tasks::add, reservedTasks::add);
+    private final ReadQueue queue = new ReadQueue(clock, tasks::add, reservedTasks::add);
     private final List<Long> waitsMillis = new ArrayList<>();
-    private long nowMillis;
     private long busyUntilMillis;
     private int expiredCount;
-
-    @Override
-    public long getMonotonicNanos() {
-        return nowMillis * 1_000_000;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return nowMillis;
-    }
 
     @Test
     void burstThatFitsTheTimeoutExpiresNothing() {
@@ -86,21 +77,21 @@ final class ReadQueueTest implements Clock {
 
     private void runFor(long durationMillis, long arrivalIntervalMillis) {
         for (long elapsedMillis = 1; elapsedMillis <= durationMillis; elapsedMillis++) {
-            nowMillis++;
+            clock.advanceTime(Duration.ofMillis(1));
             if (elapsedMillis % arrivalIntervalMillis == 0) {
                 addRead();
             }
-            while (nowMillis >= busyUntilMillis && !tasks.isEmpty()) {
+            while (clock.getMonotonicMillis() >= busyUntilMillis && !tasks.isEmpty()) {
                 tasks.remove().run();
             }
         }
     }
 
     private void addRead() {
-        long addedMillis = nowMillis;
+        long addedMillis = clock.getMonotonicMillis();
         Runnable read = () -> {
-            waitsMillis.add(nowMillis - addedMillis);
-            busyUntilMillis = nowMillis + READ_MILLIS;
+            waitsMillis.add(clock.getMonotonicMillis() - addedMillis);
+            busyUntilMillis = clock.getMonotonicMillis() + READ_MILLIS;
         };
         queue.addRead(false, MAX_WAIT_MILLIS, read, () -> expiredCount++);
     }

@@ -84,12 +84,7 @@ final class ReloadTest {
                         "embedder.query_url",
                         "http://127.0.0.1:" + embedder.getAddress().getPort() + "/embeddings");
         try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec);
-                WorthwiseClient client = temporary
-                        .getCluster()
-                        .readClusterFile()
-                        .createClientBuilder()
-                        .setRetryTimeout(Duration.ZERO)
-                        .build()) {
+                WorthwiseClient client = createClientWithoutRetries(temporary.getCluster())) {
             LocalCluster cluster = temporary.getCluster();
             Path configFile = cluster.getDirectory().resolve("config/node-1.properties");
             String config = Files.readString(configFile) + "\nshard.max_chunks=100\nnetwork.thread_count=3\n";
@@ -131,12 +126,7 @@ final class ReloadTest {
                         "embedders.next.document_url",
                         "http://127.0.0.1:" + embedder.getAddress().getPort() + "/embeddings");
         try (TemporaryCluster temporary = TemporaryCluster.startCluster(spec);
-                WorthwiseClient client = temporary
-                        .getCluster()
-                        .readClusterFile()
-                        .createClientBuilder()
-                        .setRetryTimeout(Duration.ZERO)
-                        .build()) {
+                WorthwiseClient client = createClientWithoutRetries(temporary.getCluster())) {
             LocalCluster cluster = temporary.getCluster();
             Path configFile = cluster.getDirectory().resolve("config/node-1.properties");
             Path secondFile = Files.writeString(directory.resolve("second-key"), "second\n");
@@ -174,6 +164,13 @@ final class ReloadTest {
 
     private static long countShards(WorthwiseClient client) {
         return client.getAdmin().getClusterStatus(null).shards().size();
+    }
+
+    private static WorthwiseClient createClientWithoutRetries(LocalCluster cluster) {
+        return cluster.readClusterFile()
+                .createClientBuilder()
+                .setRetryTimeout(Duration.ZERO)
+                .build();
     }
 
     /** A new client, so that it makes a new handshake. */
