@@ -4,7 +4,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DurableFiles;
 import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.format.StoredFormat;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package com.worthwise.node;
 
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.backup.objects.ObjectStores;
 import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.protocol.message.NodeDescriptor;
@@ -18,7 +18,7 @@ import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.vector.VectorStoreFactory;
 import java.io.IOException;
 import java.lang.ref.Reference;

@@ -1,6 +1,6 @@
 package com.worthwise.node;
 
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.control.state.ControlSettings;
 import com.worthwise.embedder.EmbedderSettings;

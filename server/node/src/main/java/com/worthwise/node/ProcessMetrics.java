@@ -6,7 +6,7 @@ import com.worthwise.runtime.RuntimeSettings;
 import com.worthwise.runtime.network.CertificateExpiry;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

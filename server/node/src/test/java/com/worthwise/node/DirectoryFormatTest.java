@@ -3,7 +3,7 @@ package com.worthwise.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,5 @@
 /**
- * The storage engine, which implements the {@code Disk} of a node. {@link StorageEngine} stands on two interfaces, and
+ * The storage engine, which implements the {@code Disk} of a node. {@code engine.StorageEngine} stands on two interfaces, and
  * everything above them also runs in simulations. A {@code file.Volume} has files and directories, and the simulator's
  * tears and loses unsynced sectors, loses unsynced directory changes, and flips bits. A {@link RowStore} has sorted
  * rows with an atomic flush. It is RocksDB on a real node, and in the simulator sorted maps that flush at random, with

@@ -10,6 +10,7 @@ import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.storage.engine.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -19,7 +19,7 @@ import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.extent.ExtentContext;
 import com.worthwise.vector.extent.ExtentDatabase;

@@ -1,6 +1,8 @@
 package com.worthwise.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -97,6 +99,17 @@ class ArchitectureTest {
         }
         assertThat(seenModules).containsExactlyInAnyOrderElementsOf(DEPENDENCIES.keySet());
         assertThat(forbiddenEdges).isEmpty();
+    }
+
+    /** The packages of {@code runtime} count as one, because {@code NodeEnvironment} both exposes and serves them. */
+    @Test
+    void packagesHaveNoDependencyCycle() {
+        slices().matching("com.worthwise.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(
+                        resideInAPackage("com.worthwise.runtime.."), resideInAPackage("com.worthwise.runtime.."))
+                .check(CLASSES);
     }
 
     @Test

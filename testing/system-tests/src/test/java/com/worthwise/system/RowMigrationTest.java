@@ -11,7 +11,7 @@ import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;

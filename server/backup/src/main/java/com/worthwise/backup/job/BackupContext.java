@@ -1,7 +1,6 @@
 package com.worthwise.backup.job;
 
 import com.google.protobuf.MessageLite;
-import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.EmbedderNames;

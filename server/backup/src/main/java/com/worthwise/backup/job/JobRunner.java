@@ -1,6 +1,5 @@
 package com.worthwise.backup.job;
 
-import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Permits;
 import com.worthwise.backup.task.Tasks;

@@ -1,6 +1,6 @@
 package com.worthwise.backup.objects;
 
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.runtime.objects.ObjectStore;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.worthwise.backup.objects;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.runtime.objects.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
 package com.worthwise.backup.operation;
 
 import com.google.protobuf.Empty;
-import com.worthwise.backup.BackupSettings;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.continuous.BackupCoordinator;
 import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.backup.BackupMethods;

@@ -3,7 +3,7 @@ package com.worthwise.backup.objects;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;

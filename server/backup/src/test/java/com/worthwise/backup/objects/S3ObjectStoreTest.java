@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.runtime.objects.ObjectStore;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;

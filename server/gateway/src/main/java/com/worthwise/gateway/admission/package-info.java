@@ -44,17 +44,18 @@
  *       follows its acknowledgment, so the window reacts to it late.
  *   <li>While a flow has 8 requests in flight that are slow or refused, its gateway polls all nodes four times a
  *       second.
- *   <li>A {@link FloodWindow} engages if, for a second, costly flows cause a third of some node's cost while other
- *       workspaces are active. Either two thirds of the flow must be refused, or it has 64 requests and 750 ms of work
- *       running and the others are late. A search is late 50 ms after its embedding, and a document request after 250
- *       ms.
+ *   <li>A {@link FloodWindow} engages if, for a second, the flow demands twice as much of some node as all other
+ *       workspaces together, while those are active. Either two thirds of the flow must be refused, or it has 64
+ *       requests and 750 ms of work running and the others are late. A search is late 50 ms after its embedding, and a
+ *       document request after 250 ms.
  *   <li>The window bounds the flow's running requests, and stores serve the other workspaces' reads first. While two
  *       thirds are refused, a search counts as late from 1.5 times its usual p95, and the window can fall to one
  *       request for an eighth of the time.
  *   <li>A request gets 429 after 50 ms if it would wait over 200 ms (reads), 500 ms (puts), 3 s (batches) or 5 s
  *       (deletes and patches).
  *   <li>The flow is released 3 s after its last wait. The window also grows once the flow dominates no node, or the
- *       others are idle.
+ *       others are idle. If the others stay late although the flow is throttled, a {@link FloodProbe} tests whether it
+ *       can be served in full.
  * </ol>
  *
  * <p>The log names a throttled workspace, and {@code worthwise_gateway_throttled_flows} counts the flows.

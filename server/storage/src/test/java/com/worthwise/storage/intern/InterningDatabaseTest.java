@@ -9,7 +9,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Interning;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -33,7 +33,7 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package com.worthwise.vector.extent;
 import static com.worthwise.vector.extent.ModeledDatabase.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.charset.StandardCharsets;

@@ -19,7 +19,7 @@ import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;

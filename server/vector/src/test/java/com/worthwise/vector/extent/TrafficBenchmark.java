@@ -9,7 +9,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.WriteBatch;
-import com.worthwise.storage.LocalDisk;
+import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.metrics.VectorMetrics;
 import com.worthwise.vector.rows.DocumentRow;

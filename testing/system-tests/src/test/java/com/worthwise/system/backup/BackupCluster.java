@@ -3,7 +3,7 @@ package com.worthwise.system.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.worthwise.backup.BackupSettings;
+import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;

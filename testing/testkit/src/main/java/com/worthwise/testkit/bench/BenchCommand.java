@@ -12,6 +12,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.TimeSlices;
 import com.worthwise.testkit.bench.Benchmark.FaultSchedule;
 import com.worthwise.testkit.check.Violations;
+import com.worthwise.testkit.fault.ClusterAccess;
 import com.worthwise.testkit.fault.ProcessCluster;
 import com.worthwise.testkit.workload.CorpusShape;
 import com.worthwise.testkit.workload.Worker;

@@ -11,6 +11,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.testkit.fault.ClusterAccess;
 import com.worthwise.testkit.workload.Edit;
 import com.worthwise.testkit.workload.EditKind;
 import com.worthwise.testkit.workload.Page;

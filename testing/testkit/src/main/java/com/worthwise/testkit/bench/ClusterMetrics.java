@@ -7,6 +7,7 @@ import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.http.NettyHttpClient;
 import com.worthwise.runtime.network.NetworkThreads;
+import com.worthwise.testkit.fault.ClusterAccess;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

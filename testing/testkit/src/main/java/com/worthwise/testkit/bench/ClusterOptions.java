@@ -5,6 +5,7 @@ import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.SettingArgument;
+import com.worthwise.testkit.fault.ClusterAccess;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

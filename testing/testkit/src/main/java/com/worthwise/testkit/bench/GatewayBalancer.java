@@ -9,6 +9,7 @@ import com.worthwise.runtime.http.NettyHttpClient;
 import com.worthwise.runtime.network.NetworkThreads;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import com.worthwise.testkit.fault.ClusterAccess;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URI;

@@ -14,7 +14,6 @@ import com.worthwise.runtime.ThreadEventLoop;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.NettyHttpClient;
 import com.worthwise.runtime.network.NetworkThreads;
-import com.worthwise.testkit.bench.ClusterAccess;
 import com.worthwise.testkit.check.Promise;
 import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.history.ApiConnection;

@@ -1,4 +1,4 @@
-package com.worthwise.backup;
+package com.worthwise.backup.job;
 
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;

@@ -1,4 +1,4 @@
-package com.worthwise.testkit.bench;
+package com.worthwise.testkit.fault;
 
 import com.worthwise.launcher.ClusterFile;
 import java.nio.file.Path;

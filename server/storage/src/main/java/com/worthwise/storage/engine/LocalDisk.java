@@ -1,5 +1,7 @@
-package com.worthwise.storage;
+package com.worthwise.storage.engine;
 
+import com.worthwise.storage.BufferBudget;
+import com.worthwise.storage.ThreadTaskRunner;
 import com.worthwise.storage.cache.RowMemory;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.rocks.RocksRowStore;

@@ -1,4 +1,4 @@
-package com.worthwise.storage;
+package com.worthwise.storage.engine;
 
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
@@ -11,6 +11,8 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.format.StoredFormat;
+import com.worthwise.storage.RowStore;
+import com.worthwise.storage.TaskRunner;
 import com.worthwise.storage.blob.BlobContext;
 import com.worthwise.storage.blob.BlobDatabase;
 import com.worthwise.storage.cache.CachingDatabase;

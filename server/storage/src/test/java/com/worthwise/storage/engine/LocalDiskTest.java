@@ -1,4 +1,4 @@
-package com.worthwise.storage;
+package com.worthwise.storage.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
