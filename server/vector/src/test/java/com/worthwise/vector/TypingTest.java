@@ -48,6 +48,20 @@ class TypingTest {
     }
 
     @Test
+    void saveThatCancelsThePassedRevisionIsNotHeld() {
+        saveUnheldDrafts();
+        for (int save = 0; save < 3; save++) {
+            saveDraft("held " + save, 1000);
+        }
+        cluster.embedder.stallCalls();
+        saveDraft("cancelled", 100);
+        cluster.embedder.releaseCalls();
+        saveDraft("successor", 500);
+
+        assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("successor"));
+    }
+
+    @Test
     void editOfAnotherParagraphIsNotHeld() {
         cluster.log.putDocument("w", "page", "first", "second");
         cluster.runFor(3000);

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  * <p>The first three saves of a chunk pass at once, and so does any save after a pause. Each one that passes starts an interval. Further
  * revisions within that interval are held, and the first one after it passes and starts the next. So during continuous typing each embedded revision has a whole pause between two
  * saves in which it is searchable. A timer alone could release each revision just before the save that cancels it.
+ * If a save does cancel the revision that passed, it passes in its place.
  * Intervals are measured in log time, so that a follower holds the same chunks as its owner, and does not pull them.
  */
 final class TypingCoalescer {
@@ -99,7 +100,7 @@ final class TypingCoalescer {
         for (PendingChunk chunk : chunks) {
             ChunkKey key = new ChunkKey(chunk.getDocument().getKey(), chunk.getHash());
             Revision revision = revisions.get(key);
-            if (revision == null || !revision.held() || !chunk.isPending()) {
+            if (revision == null || !revision.held() || !chunk.isPending() || predatesInterval(chunk, revision)) {
                 passedChunks.add(chunk);
                 continue;
             }
@@ -118,6 +119,11 @@ final class TypingCoalescer {
             scheduleRelease();
         }
         return passedChunks;
+    }
+
+    /** Returns true if the save that started the interval was cancelled before it had a vector, so that {@code chunk} inherited its age. */
+    private boolean predatesInterval(PendingChunk chunk, Revision revision) {
+        return chunk.getAge().logTimeMillis() <= revision.intervalEndMillis() - intervalMillis;
     }
 
     void removeChunk(PendingChunk chunk) {
