@@ -4,6 +4,7 @@ import static com.worthwise.testkit.workload.CorpusShape.requireRange;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.Json;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.launcher.LaunchException;
 import com.worthwise.launcher.PortRange;
 import com.worthwise.runtime.Futures;
@@ -58,7 +59,10 @@ import picocli.CommandLine.Option;
 
                 The default rates suit 32 cores, so lower --rate and --peer-rate on a smaller machine or under
                 taskset. With --memory-limit, PostgreSQL loads without the limit, and then gets a quarter of it
-                as shared_buffers. With --json, the last line has every run and the medians.""")
+                as shared_buffers. With --json, the last line has every run and the medians.
+
+                In the mode hybrid the peer has its own BM25 statistics and fusion. Its recall then only shows
+                the overlap with the ranking of Worthwise, and is no passing rule.""")
 public final class CompareCommand implements Callable<Integer> {
     private static final int DIMENSIONS = 768;
     private static final double SEARCHES_PER_EDIT = 6.0 / 25;
@@ -89,6 +93,9 @@ public final class CompareCommand implements Callable<Integer> {
 
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean printsJson;
+
+    @Option(names = "--search-mode", paramLabel = "MODE", description = "vector, or hybrid for opensearch.")
+    private SearchMode searchMode = SearchMode.VECTOR;
 
     @Option(names = "--size", paramLabel = "N", description = "Chunks in the corpus.")
     private long chunkCount = 1_000_000;
@@ -187,6 +194,10 @@ public final class CompareCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--memory-limit=" + memoryLimitMib + " must be at least "
                     + MIN_MEMORY_LIMIT_MIB + ", and needs --peer postgresql and --nodes all=3");
         }
+        if (searchMode != SearchMode.VECTOR && (searchMode != SearchMode.HYBRID || peerKind != PeerKind.OPENSEARCH)) {
+            throw new IllegalArgumentException(
+                    "--search-mode=" + searchMode + " must be vector, or hybrid with --peer opensearch");
+        }
         RunPlan plan = createPlan(editRate);
         RunPlan peerPlan = createPlan(Objects.requireNonNullElse(peerEditRate, peerKind.editRate));
         PeerHost.requireMicromamba();
@@ -222,12 +233,13 @@ public final class CompareCommand implements Callable<Integer> {
             throws IOException, SQLException, InterruptedException {
         List<Integer> indexedWorkspaces = PeerSetup.findLargeWorkspaces(
                 new Corpus(shape), Objects.requireNonNullElse(indexMinChunkCount, peerKind.indexMinChunkCount));
-        PeerSetup peerSetup =
-                new PeerSetup(chunkCount, DIMENSIONS, indexedWorkspaces, index, peerSettings, memoryLimitMib);
+        PeerSetup peerSetup = new PeerSetup(
+                chunkCount, DIMENSIONS, searchMode, indexedWorkspaces, index, peerSettings, memoryLimitMib);
         PeerCgroups cgroups = memoryLimitMib == null
                 ? null
                 : new PeerCgroups(resolveProjectPath("benchmarks/cgroups.sh"), memoryLimitMib);
-        BenchmarkSetup setup = new BenchmarkSetup(shape, TrafficShape.REFERENCE, DIMENSIONS, 0);
+        BenchmarkSetup setup =
+                new BenchmarkSetup(shape, TrafficShape.REFERENCE.withRequests(searchMode, 0, 0), DIMENSIONS, 0);
         printProgress(
                 "Installing and starting the peer; " + indexedWorkspaces.size() + " workspaces get a vector index");
         try (PortRange ports = PortRange.reserveFreeRange();
@@ -278,7 +290,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     /** Appends the options of {@code bench} to the command of {@code builder}, runs it and returns its report. */
-    private static JsonNode runBench(ProcessBuilder builder, CorpusShape shape, RunPlan plan)
+    private JsonNode runBench(ProcessBuilder builder, CorpusShape shape, RunPlan plan)
             throws IOException, InterruptedException {
         Collections.addAll(
                 builder.command(),
@@ -287,6 +299,7 @@ public final class CompareCommand implements Callable<Integer> {
                 "--seed=" + shape.seed(),
                 "--large-chunk-share=" + shape.largeWorkspaceShare(),
                 "--dimensions=" + DIMENSIONS,
+                "--search-mode=" + searchMode,
                 "--rate=" + plan.editsPerSecond(),
                 "--searches-per-edit=" + SEARCHES_PER_EDIT,
                 "--recall-samples=" + plan.recallSampleCount(),
@@ -307,6 +320,9 @@ public final class CompareCommand implements Callable<Integer> {
             Files.write(reportDirectory.resolve(system + "-" + seed + ".json"), Json.encodeValue(report));
         }
         RunSummary summary = RunSummary.fromReport(system, report);
+        if (searchMode == SearchMode.HYBRID && !system.equals(Comparison.WORTHWISE)) {
+            summary = summary.withoutRecallRules();
+        }
         printProgress(summary.formatLine());
         return summary;
     }

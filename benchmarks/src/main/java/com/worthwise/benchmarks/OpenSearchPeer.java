@@ -4,6 +4,7 @@ import static com.worthwise.benchmarks.OpenSearchRequests.PAGE_INDEX;
 import static com.worthwise.benchmarks.OpenSearchRequests.encodeJson;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.bench.ResourceUsage;
 import com.worthwise.testkit.workload.PageId;
 import com.worthwise.testkit.workload.Search;
@@ -11,6 +12,7 @@ import com.worthwise.testkit.workload.SearchResult.Hit;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +26,12 @@ import java.util.Objects;
 final class OpenSearchPeer implements Peer {
     private static final int MAX_BATCH_SIZE = 1000;
     private static final int SPARE_HIT_COUNT = 2;
+    private static final int FUSION_RANK_OFFSET = 60;
     // The longest interval that leaves a margin to the 5 s from ack to searchable.
     private static final String REFRESH_INTERVAL = "2s";
     private static final String PAGE_MAPPINGS = "{\"enabled\":false}";
-    private static final String CHUNK_MAPPINGS = """
-            {"dynamic":false,%s"properties":{
-            "workspace":{"type":"keyword","doc_values":false},"readers":{"type":"keyword","doc_values":false},
-            "vector":{"type":"knn_vector","data_type":"byte","dimension":%d%s}}}""";
+    private static final String TEXT_MAPPING =
+            "\"text\":{\"type\":\"text\",\"analyzer\":\"english\",\"index_options\":\"freqs\"},";
     // An index with index.knn omits vectors from the stored source by default.
     private static final String SOURCE_WITHOUT_VECTOR = "\"_source\":{\"excludes\":[\"vector\"]},";
     private static final String HNSW_METHOD =
@@ -39,18 +40,25 @@ final class OpenSearchPeer implements Peer {
     private final OpenSearchCluster cluster;
     private final PeerSetup setup;
 
+    private record Candidate(String chunkId, String text, double score) {
+        static Candidate fromHit(JsonNode hit, double score) {
+            return new Candidate(
+                    hit.path("_id").asText(), hit.at("/_source/text").asText(), score);
+        }
+
+        String getPageId() {
+            return chunkId.substring(0, chunkId.lastIndexOf(':'));
+        }
+    }
+
     OpenSearchPeer(PeerHost host, PeerSetup setup, int basePort) throws IOException {
         this.cluster = new OpenSearchCluster(host, basePort);
         this.setup = setup;
         int shardCount = OpenSearchCluster.NODE_COUNT;
         createIndex(PAGE_INDEX, shardCount, false, PAGE_MAPPINGS);
-        createIndex(
-                PeerSetup.SHARED_TABLE,
-                shardCount,
-                false,
-                CHUNK_MAPPINGS.formatted(SOURCE_WITHOUT_VECTOR, setup.dimensions(), ""));
+        createIndex(PeerSetup.SHARED_TABLE, shardCount, false, formatChunkMappings(SOURCE_WITHOUT_VECTOR, ""));
         for (String index : setup.listIndexedTables()) {
-            createIndex(index, 1, true, CHUNK_MAPPINGS.formatted("", setup.dimensions(), HNSW_METHOD));
+            createIndex(index, 1, true, formatChunkMappings("", HNSW_METHOD));
         }
     }
 
@@ -96,30 +104,25 @@ final class OpenSearchPeer implements Peer {
     public List<Hit> searchChunks(Search search, float[] query) throws IOException {
         int workspace = search.getWorkspace();
         List<String> principals = Objects.requireNonNullElse(search.listPrincipals(), List.of("*"));
-        JsonNode response = cluster.sendRequest(
-                "POST",
-                "/" + setup.getChunkTable(workspace) + "/_search?allow_partial_search_results=false&preference=_primary"
-                        + "&routing=" + workspace,
-                OpenSearchRequests.encodeSearch(
-                        setup, workspace, principals, query, search.getTopK() + SPARE_HIT_COUNT));
-        JsonNode candidates = response.path("hits").path("hits");
+        int hitCount = search.getTopK() + SPARE_HIT_COUNT;
+        String vectorSearch = OpenSearchRequests.encodeSearch(setup, workspace, principals, query, hitCount);
+        List<Candidate> candidates = search.getMode() == SearchMode.HYBRID
+                ? searchHybrid(
+                        workspace,
+                        vectorSearch,
+                        OpenSearchRequests.encodeKeywordSearch(workspace, principals, search.getQuery(), hitCount))
+                : searchVectors(workspace, vectorSearch);
         Map<String, JsonNode> pagesById = readPages(
                 workspace,
-                candidates
-                        .valueStream()
-                        .map(OpenSearchPeer::getPageId)
-                        .distinct()
-                        .toList());
-        // The score is (1 + cosine) / 2 from the HNSW index, and 1 + cosine from the script.
-        int scoreFactor = setup.indexedWorkspaces().contains(workspace) ? 2 : 1;
+                candidates.stream().map(Candidate::getPageId).distinct().toList());
         List<Hit> hits = new ArrayList<>();
-        for (JsonNode candidate : candidates) {
-            JsonNode page = pagesById.get(getPageId(candidate));
+        for (Candidate candidate : candidates) {
+            JsonNode page = pagesById.get(candidate.getPageId());
             if (page == null
                     || page.path("readers").valueStream().map(JsonNode::asText).noneMatch(principals::contains)) {
                 continue;
             }
-            String[] idParts = candidate.path("_id").asText().split(":", -1);
+            String[] idParts = candidate.chunkId().split(":", -1);
             int startByte = ChunkLayout.findStartByte(page.path("layout").binaryValue(), Long.parseLong(idParts[2]));
             if (startByte >= 0 && hits.size() < search.getTopK()) {
                 hits.add(new Hit(
@@ -128,8 +131,8 @@ final class OpenSearchPeer implements Peer {
                         page.path("version").longValue(),
                         page.path("title").asText(),
                         startByte,
-                        candidate.path("_source").path("text").asText().getBytes(StandardCharsets.UTF_8),
-                        scoreFactor * candidate.path("_score").doubleValue() - 1));
+                        candidate.text().getBytes(StandardCharsets.UTF_8),
+                        candidate.score()));
             }
         }
         return hits;
@@ -201,9 +204,55 @@ final class OpenSearchPeer implements Peer {
         return pagesById;
     }
 
-    private static String getPageId(JsonNode chunkHit) {
-        String chunkId = chunkHit.path("_id").asText();
-        return chunkId.substring(0, chunkId.lastIndexOf(':'));
+    private List<Candidate> searchVectors(int workspace, String vectorSearch) throws IOException {
+        String path = "/" + setup.getChunkTable(workspace)
+                + "/_search?allow_partial_search_results=false&preference=_primary&routing=" + workspace;
+        // The score is (1 + cosine) / 2 from the HNSW index, and 1 + cosine from the script.
+        int scoreFactor = setup.indexedWorkspaces().contains(workspace) ? 2 : 1;
+        return cluster.sendRequest("POST", path, vectorSearch)
+                .at("/hits/hits")
+                .valueStream()
+                .map(hit ->
+                        Candidate.fromHit(hit, scoreFactor * hit.path("_score").doubleValue() - 1))
+                .toList();
+    }
+
+    /** Sends both searches in one request, and fuses their reciprocal ranks in the client, whose CPU is not counted. */
+    private List<Candidate> searchHybrid(int workspace, String vectorSearch, String keywordSearch) throws IOException {
+        JsonNode responses = cluster.sendRequest(
+                        "POST",
+                        "/" + setup.getChunkTable(workspace) + "/_msearch",
+                        OpenSearchRequests.encodeMultiSearch(workspace, List.of(vectorSearch, keywordSearch)))
+                .required("responses");
+        Map<String, Candidate> candidatesById = new HashMap<>();
+        for (JsonNode response : responses) {
+            if (response.has("error")) {
+                throw new IOException("a multi-search failed: " + response);
+            }
+            int rank = FUSION_RANK_OFFSET;
+            for (JsonNode hit : response.at("/hits/hits")) {
+                Candidate candidate = Candidate.fromHit(hit, 1.0 / ++rank);
+                candidatesById.merge(
+                        candidate.chunkId(),
+                        candidate,
+                        (first, second) ->
+                                new Candidate(first.chunkId(), first.text(), first.score() + second.score()));
+            }
+        }
+        return candidatesById.values().stream()
+                .sorted(Comparator.comparingDouble(Candidate::score).reversed())
+                .toList();
+    }
+
+    private String formatChunkMappings(String sourceOptions, String vectorOptions) {
+        return """
+            {"dynamic":false,%s"properties":{%s
+            "workspace":{"type":"keyword","doc_values":false},"readers":{"type":"keyword","doc_values":false},
+            "vector":{"type":"knn_vector","data_type":"byte","dimension":%d%s}}}""".formatted(
+                sourceOptions,
+                setup.searchMode() == SearchMode.HYBRID ? TEXT_MAPPING : "",
+                setup.dimensions(),
+                vectorOptions);
     }
 
     private static boolean retainsNoOperation(JsonNode shard) {

@@ -96,6 +96,30 @@ final class OpenSearchRequests {
             "params":{"field":"vector","space_type":"cosinesimil","query_value":%s}}}}}""".formatted(hitCount, workspace, encodeJson(principals), vector);
     }
 
+    static String encodeKeywordSearch(int workspace, List<String> principals, String query, int hitCount) {
+        return """
+            {"size":%d,"track_total_hits":false,"_source":["text"],"query":{"bool":{"must":{"match":{"text":%s}},
+            "filter":[{"term":{"workspace":"%d"}},{"terms":{"readers":%s}}]}}}""".formatted(hitCount, encodeJson(query), workspace, encodeJson(principals));
+    }
+
+    /** Returns the body of one multi-search with the {@code searches} of {@code workspace}. */
+    static String encodeMultiSearch(int workspace, List<String> searches) {
+        StringBuilder body = new StringBuilder();
+        for (String search : searches) {
+            appendLine(
+                    body,
+                    Map.of(
+                            "routing",
+                            Integer.toString(workspace),
+                            "preference",
+                            "_primary",
+                            "allow_partial_search_results",
+                            false));
+            body.append(search.replace("\n", "")).append('\n');
+        }
+        return body.toString();
+    }
+
     static String encodeJson(Object value) {
         return new String(Json.encodeValue(value), StandardCharsets.UTF_8);
     }

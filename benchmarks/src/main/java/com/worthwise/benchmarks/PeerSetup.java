@@ -1,5 +1,6 @@
 package com.worthwise.benchmarks;
 
+import com.worthwise.client.model.SearchMode;
 import com.worthwise.testkit.workload.Corpus;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record PeerSetup(
         long chunkCount,
         int dimensions,
+        SearchMode searchMode,
         List<Integer> indexedWorkspaces,
         IndexOptions index,
         Map<String, String> settings,

@@ -25,6 +25,7 @@ record RunSummary(
         long violationCount,
         Map<String, Double> failedRules) {
     static final String DURATION_RULE = "duration_seconds";
+    private static final String RECALL_RULE_PREFIX = "recall_";
 
     /** Summarizes the only run of {@code report}, which has the format of {@code bench --json}. */
     static RunSummary fromReport(String system, JsonNode report) {
@@ -39,7 +40,7 @@ record RunSummary(
             }
         }
         List<Double> recalls = ruleValues.keySet().stream()
-                .filter(name -> name.startsWith("recall_"))
+                .filter(name -> name.startsWith(RECALL_RULE_PREFIX))
                 .map(ruleValues::get)
                 .toList();
         return new RunSummary(
@@ -57,6 +58,23 @@ record RunSummary(
                         .mapToLong(JsonNode::longValue)
                         .sum(),
                 failedRules);
+    }
+
+    RunSummary withoutRecallRules() {
+        Map<String, Double> otherRules = new TreeMap<>(failedRules);
+        otherRules.keySet().removeIf(name -> name.startsWith(RECALL_RULE_PREFIX));
+        return new RunSummary(
+                system,
+                editsPerSecond,
+                serverCores,
+                editsPerCore,
+                bytesPerChunk,
+                searchP99Millis,
+                writeAckP99Millis,
+                ackToSearchableP99Millis,
+                minRecall,
+                violationCount,
+                otherRules);
     }
 
     String formatLine() {
