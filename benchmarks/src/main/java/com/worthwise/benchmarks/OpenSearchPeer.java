@@ -249,10 +249,10 @@ final class OpenSearchPeer implements Peer {
             {"dynamic":false,%s"properties":{%s
             "workspace":{"type":"keyword","doc_values":false},"readers":{"type":"keyword","doc_values":false},
             "vector":{"type":"knn_vector","data_type":"byte","dimension":%d%s}}}""".formatted(
-                sourceOptions,
-                setup.searchMode() == SearchMode.HYBRID ? TEXT_MAPPING : "",
-                setup.dimensions(),
-                vectorOptions);
+                        sourceOptions,
+                        setup.searchMode() == SearchMode.HYBRID ? TEXT_MAPPING : "",
+                        setup.dimensions(),
+                        vectorOptions);
     }
 
     private static boolean retainsNoOperation(JsonNode shard) {

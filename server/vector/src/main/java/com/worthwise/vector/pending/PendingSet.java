@@ -325,7 +325,7 @@ public final class PendingSet {
             PendingDocument document = backlog.residentDocuments.get(key);
             if (document == null && (document = readDocument(key)) != null) {
                 removeSpilledRow(backlog, SpilledRow.describeDocument(document), loads);
-                backlog.residentDocuments.put(key, document);
+                backlog.putResidentDocument(document);
                 budget.countActiveChunks(backlog, document.chunks.size());
                 spilledDocuments.add(document);
             }
@@ -609,7 +609,7 @@ public final class PendingSet {
             backlog.residentDocuments.remove(document.getKey());
             return;
         }
-        backlog.residentDocuments.put(document.getKey(), document);
+        backlog.putResidentDocument(document);
         admittedChunks.addAll(document.chunks.subList(document.chunks.size() - newCount, document.chunks.size()));
         budget.countActiveChunks(backlog, newCount);
     }

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link PendingSet} keeps in memory for one workspace. Other threads read only {@link #publishedAge}. */
 final class WorkspaceBacklog {
+    /** Up to this many resident documents, a scan is cheaper than {@link ResidentAges}. */
+    private static final int MAX_SCANNED_DOCUMENT_COUNT = 256;
+
     final ByteString key;
+
+    /** Add to it only with {@link #putResidentDocument}. */
     final Map<ByteString, PendingDocument> residentDocuments = new LinkedHashMap<>();
 
     /** The resident chunks that count against the workspace's share of memory. */
@@ -45,9 +50,18 @@ final class WorkspaceBacklog {
     volatile PendingAge publishedAge = PendingAge.NONE;
 
     private @Nullable SpilledAges spilledAges;
+    private @Nullable ResidentAges residentAges;
 
     WorkspaceBacklog(ByteString key) {
         this.key = key;
+    }
+
+    /** Call it again whenever {@code document} gains chunks, which can lower its age. */
+    void putResidentDocument(PendingDocument document) {
+        residentDocuments.put(document.getKey(), document);
+        if (residentAges != null) {
+            residentAges.addDocument(document);
+        }
     }
 
     void addSpilledRow(SpilledRow row) {
@@ -80,14 +94,22 @@ final class WorkspaceBacklog {
     }
 
     void publishAge() {
-        PendingAge spilled = getSpilledAge();
-        long version = spilled.version();
-        long logTimeMillis = spilled.logTimeMillis();
-        for (PendingDocument document : residentDocuments.values()) {
-            version = Math.min(version, document.age.version());
-            logTimeMillis = Math.min(logTimeMillis, document.age.logTimeMillis());
+        publishedAge = getSpilledAge().mergeAge(findResidentAge());
+    }
+
+    private PendingAge findResidentAge() {
+        if (residentDocuments.size() > MAX_SCANNED_DOCUMENT_COUNT) {
+            if (residentAges == null || residentAges.isMostlyObsolete()) {
+                residentAges = new ResidentAges(residentDocuments);
+            }
+            return residentAges.findOldestAge();
         }
-        publishedAge = new PendingAge(version, logTimeMillis);
+        residentAges = null;
+        PendingAge age = PendingAge.NONE;
+        for (PendingDocument document : residentDocuments.values()) {
+            age = age.mergeAge(document.age);
+        }
+        return age;
     }
 
     /** Returns true if a chunk at or below {@code version} may be pending. */
