@@ -86,7 +86,10 @@ public final class SectionCache {
     private final List<AtomicLong> directoryBytesByStore = new CopyOnWriteArrayList<>();
     private final ExtentMetrics metrics;
     private final SearchRates rates;
-    private final Map<Key, CachedSection> sections = new ConcurrentHashMap<>();
+
+    /** By the file's token, so that removing a file takes no time for the sections of other files. */
+    private final Map<Object, Map<Key, CachedSection>> sectionsByFile = new ConcurrentHashMap<>();
+
     private final NavigableSet<Entry> evictionOrder =
             new TreeSet<>(Comparator.<Entry>comparingDouble(entry -> entry.priority)
                     .thenComparingLong(entry -> entry.sequenceNumber));
@@ -106,8 +109,8 @@ public final class SectionCache {
         this.metrics = metrics;
         rates = new SearchRates(Math.clamp(capacityBytes.getAsLong() / CACHE_BYTES_PER_RATE_COUNTER, 1 << 10, 1 << 21));
         // A simulated node that is killed closes nothing.
-        Collection<CachedSection> remainingSections = sections.values();
-        CLEANER.register(this, () -> remainingSections.forEach(CachedSection::unpin));
+        Collection<Map<Key, CachedSection>> remainingFiles = sectionsByFile.values();
+        CLEANER.register(this, () -> remainingFiles.forEach(sections -> sections.values().forEach(CachedSection::unpin)));
     }
 
     /** Reduces the capacity by the directories of one store. */
@@ -145,11 +148,16 @@ public final class SectionCache {
     }
 
     public boolean containsSection(FileSection section) {
-        return sections.containsKey(section.createCacheKey());
+        return findSection(section.createCacheKey()) != null;
+    }
+
+    private @Nullable CachedSection findSection(Key key) {
+        Map<Key, CachedSection> sections = sectionsByFile.get(key.fileToken);
+        return sections == null ? null : sections.get(key);
     }
 
     public @Nullable CachedSection pinSection(Key key, double logRate) {
-        CachedSection section = sections.get(key);
+        CachedSection section = findSection(key);
         if (section == null || section.pinCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
             return null;
         }
@@ -195,6 +203,7 @@ public final class SectionCache {
             throw e;
         }
         synchronized (this) {
+            Map<Key, CachedSection> sections = sectionsByFile.computeIfAbsent(key.fileToken, _ -> new ConcurrentHashMap<>());
             CachedSection section = new CachedSection(key, copy, sections);
             if (sections.putIfAbsent(key, section) != null) {
                 section.unpin();
@@ -221,10 +230,9 @@ public final class SectionCache {
     }
 
     public void removeFile(SegmentFile file) {
-        for (CachedSection section : sections.values()) {
-            if (section.key.fileToken.equals(file.cacheToken)) {
-                removeEntry(section);
-            }
+        Map<Key, CachedSection> sections = sectionsByFile.remove(file.cacheToken);
+        if (sections != null) {
+            sections.values().forEach(this::removeEntry);
         }
     }
 
