@@ -18,6 +18,9 @@
  *   <li>A drain saves its node. It ends when the node holds no replica and, if it runs, has erased its files.
  * </ul>
  *
+ * <p>A sweep over all keys starts with one cursor for each node of a store, up to 256. It divides a large workspace among
+ * up to 32 cursors.
+ *
  * <p>The stored cursor of a verification ends with the hash of a document ID. Its examples, and the keys in its error
  * messages, stay in the leader's memory, so that no document ID outlives its workspace in the controller's files.
  *

@@ -53,7 +53,9 @@ final class BalanceRules {
                 balanceCount(source);
             }
         }
-        new ExchangeRules(round, pool).balanceData();
+        ExchangeRules exchanges = new ExchangeRules(round, pool);
+        exchanges.balanceData();
+        exchanges.followVectors();
         if (pool.role == Role.LOG || StoreTrait.OWNER.appliesTo(pool.role)) {
             Set<String> changedAddresses = new HashSet<>();
             pool.movableSets.forEach(set -> balanceLeadership(set, changedAddresses));

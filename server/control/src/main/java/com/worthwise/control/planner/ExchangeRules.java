@@ -33,6 +33,8 @@ final class ExchangeRules {
     /** The nodes with which a round tries to pair one node, which bounds its work. */
     private static final int MAX_PARTNER_COUNT = 16;
 
+    private static final String GROUPING_REASON = "joining a placement group";
+
     private final PlanningRound round;
     private final NodePool pool;
     private final double meanMicrosPerSecond;
@@ -101,19 +103,34 @@ final class ExchangeRules {
         }
     }
 
+    /**
+     * Brings text or metadata to the nodes of its vectors, one exchange at a time. Every search gains, and the gain lasts, so this is
+     * not subject to the {@link OptimizationBudget}.
+     */
+    void followVectors() {
+        if (PlacementGroups.followsVectors(pool.role) && isPoolSteady()) {
+            findGroupingExchange().ifPresent(exchange -> startExchange(exchange, GROUPING_REASON));
+        }
+    }
+
     void planOptimizations() {
         if (isPoolSteady()) {
             balanceOutliers(
                     Measure.TIME,
                     node -> (double) node.busyMicrosPerSecond > meanMicrosPerSecond + toleranceMicrosPerSecond,
                     toleranceMicrosPerSecond);
-            if (!pool.isCopying() && !round.groups.isChanging(pool.role) && hasManyUngroupedReplicas()) {
-                pool.listAvailableNodes().stream()
-                        .flatMap(this::listGroupingExchanges)
-                        .findFirst()
-                        .ifPresent(exchange -> startOptimization(exchange, "joining a placement group"));
+            if (!PlacementGroups.followsVectors(pool.role)) {
+                findGroupingExchange().ifPresent(exchange -> startOptimization(exchange, GROUPING_REASON));
             }
         }
+    }
+
+    private Optional<Exchange> findGroupingExchange() {
+        return pool.isCopying() || round.groups.isChanging(pool.role) || !hasManyUngroupedReplicas()
+                ? Optional.empty()
+                : pool.listAvailableNodes().stream()
+                        .flatMap(this::listGroupingExchanges)
+                        .findFirst();
     }
 
     private boolean hasManyUngroupedReplicas() {

@@ -2,7 +2,6 @@ package com.worthwise.control.planner;
 
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.ClusterView.NodeView;
-import com.worthwise.protocol.StoreTrait;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
 import java.util.ArrayList;
@@ -360,7 +359,7 @@ final class NodePool {
                 lightest.replicaCount,
                 Math.ceil(computeMean(load -> load.replicaCount)) - 1 + (getToleratedCountDifference() - 1) / 2.0);
         // Text and metadata apart from their vectors cost messages in every search.
-        boolean ignoresCounts = !StoreTrait.SCANS.appliesTo(role) && role != Role.LOG && !isDraining();
+        boolean ignoresCounts = PlacementGroups.followsVectors(role) && !isDraining();
         return preferred.stream()
                 .filter(address -> !excluded.contains(address))
                 .map(this::getLoad)

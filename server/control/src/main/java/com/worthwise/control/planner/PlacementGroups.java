@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class PlacementGroups {
 
     PlacementGroups(PlanningRound round) {
         this.round = round;
+    }
+
+    static boolean followsVectors(Role role) {
+        return role != Role.LOG && !StoreTrait.SCANS.appliesTo(role);
     }
 
     void recordLeavingMember(long partitionId, String address) {
@@ -64,11 +69,22 @@ final class PlacementGroups {
         return !preferred.isEmpty() && !preferred.contains(node.getAddress());
     }
 
+    /** Returns true if replacing the {@code retired} replicas of {@code shard} by {@code added} keeps it beside its vectors. */
+    boolean isFollowingVectors(
+            PartitionView partition, ShardDescriptor shard, List<Replica> retired, List<Replica> added) {
+        if (!followsVectors(shard.getStore())) {
+            return false;
+        }
+        List<String> hosts = listVectorHosts(partition, shard.getRange());
+        return hosts.containsAll(Transitions.listAddresses(added))
+                && Collections.disjoint(hosts, Transitions.listAddresses(retired));
+    }
+
     /** Returns true while a role that {@code role} follows has copies running, so that its preferences may change. */
     boolean isChanging(Role role) {
         return role != Role.LOG
                 && (round.getPool(Role.LOG).isCopying()
-                        || (!StoreTrait.SCANS.appliesTo(role)
+                        || (followsVectors(role)
                                 && round.getPool(StoreTrait.SCANS.getStore()).isCopying()));
     }
 

@@ -86,7 +86,8 @@ final class ShardRules {
                 && retired.stream()
                         .allMatch(replica -> pool.hasReturned(replica.getAddress())
                                 && (partition.hasState(replica, State.SERVING)
-                                        || partition.hasState(replica, State.CATCHING_UP)))) {
+                                        || partition.hasState(replica, State.CATCHING_UP)))
+                && !round.groups.isFollowingVectors(partition, shard, retired, newReplicas)) {
             round.addStep(new Step.AbortTransition(stepTarget, transition, "the lost replica has returned"));
             return;
         }

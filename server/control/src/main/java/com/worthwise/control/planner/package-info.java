@@ -18,7 +18,7 @@
  *       or more failure domains, counting those that are down, no addition or removal gives one of them a majority.
  *   <li>A transition cuts over when its new replicas, asked directly, are ready, and never trades a serving replica for
  *       a failed one. It is aborted if a target is lost, draining, low on disk space or stalled. A repair, of a Raft
- *       group too, is cancelled when the lost node returns with its data.
+ *       group too, is cancelled when the lost node returns with its data, unless it follows vectors that leave that node.
  *   <li>Shards with lost or draining replicas are repaired. A shard that has lost every replica is rebuilt from the
  *       log.
  *   <li>One copy divides a shard at every key that a split operation waits for. A partition is split after its three
@@ -74,7 +74,8 @@
  *
  * <p>The parts of a split by size, or for a partition split, stay on their nodes, unless those have 30% more chunks
  * than the mean. If over 10% of a role's replicas have traffic and are outside their groups, as after an upgrade or a
- * resize, exchanges bring them back, within the budget of the exchanges for busy time.
+ * resize, exchanges bring them back, one at a time. Those of vector shards and partitions are within the budget of the
+ * exchanges for busy time.
  *
  * <h2>Choice of a node</h2>
  *

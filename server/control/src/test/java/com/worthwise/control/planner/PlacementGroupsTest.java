@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +115,48 @@ class PlacementGroupsTest {
         harness.runUntilQuiet();
         assertThat(idleShare).isGreaterThan(0.6);
         assertThat(computeGroupedShare()).isGreaterThan(Math.max(0.8, idleShare));
+    }
+
+    @Test
+    void finishesTheRepairOfTextWhoseVectorsHaveLeftTheReturnedNode() {
+        harness.setHealth("n5", Health.DOWN);
+        harness.runUntilQuiet();
+        harness.setHealth("n5", Health.LOST);
+        harness.runRound();
+        listCopyingReplicas(Role.TEXT).forEach(replica -> harness.model.setCopyTicks(replica, 30));
+        IntStream.range(0, 15).forEach(_ -> harness.runRound());
+        assertThat(listCopyingReplicas(Role.VECTOR)).isEmpty();
+        assertThat(listCopyingReplicas(Role.TEXT)).hasSize(4);
+
+        harness.setHealth("n5", Health.RETURNED);
+        harness.runUntilQuiet();
+
+        assertThat(harness.listExecuted(Step.AbortTransition.class)).isEmpty();
+        assertThat(computeGroupedShare()).isGreaterThan(0.98);
+    }
+
+    @Test
+    void bringsTextToItsVectorsWithoutTheOptimizationBudget() {
+        harness.addNodes(16, _ -> "");
+        harness.runUntilQuiet();
+        harness.setReadTimes((shard, _) -> shard.getStore() == Role.TEXT ? 50_000 : 0);
+
+        Planner.Plan plan = Planner.planSteps(harness.createView(List.of()), harness.limits);
+
+        assertThat(new OptimizationBudget(harness.limits.loadWindowMillis()).selectSteps(plan, 0))
+                .isNotEmpty()
+                .allSatisfy(
+                        step -> assertThat(((Step.MoveShard) step).reason()).isEqualTo("joining a placement group"));
+    }
+
+    private List<Replica> listCopyingReplicas(Role store) {
+        return harness.model.partitions.values().stream()
+                .flatMap(partition -> partition.descriptor.getTransitionsList().stream())
+                .flatMap(transition -> transition.getTargetsList().stream())
+                .filter(target -> target.getStore() == store)
+                .flatMap(target -> target.getReplicasList().stream())
+                .filter(harness.model::isCopying)
+                .toList();
     }
 
     /** Returns the share of vector replicas whose node also has the log, the text and the metadata of their keys. */

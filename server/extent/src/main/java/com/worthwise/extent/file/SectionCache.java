@@ -110,7 +110,8 @@ public final class SectionCache {
         rates = new SearchRates(Math.clamp(capacityBytes.getAsLong() / CACHE_BYTES_PER_RATE_COUNTER, 1 << 10, 1 << 21));
         // A simulated node that is killed closes nothing.
         Collection<Map<Key, CachedSection>> remainingFiles = sectionsByFile.values();
-        CLEANER.register(this, () -> remainingFiles.forEach(sections -> sections.values().forEach(CachedSection::unpin)));
+        CLEANER.register(
+                this, () -> remainingFiles.forEach(sections -> sections.values().forEach(CachedSection::unpin)));
     }
 
     /** Reduces the capacity by the directories of one store. */
@@ -203,7 +204,8 @@ public final class SectionCache {
             throw e;
         }
         synchronized (this) {
-            Map<Key, CachedSection> sections = sectionsByFile.computeIfAbsent(key.fileToken, _ -> new ConcurrentHashMap<>());
+            Map<Key, CachedSection> sections =
+                    sectionsByFile.computeIfAbsent(key.fileToken, _ -> new ConcurrentHashMap<>());
             CachedSection section = new CachedSection(key, copy, sections);
             if (sections.putIfAbsent(key, section) != null) {
                 section.unpin();
