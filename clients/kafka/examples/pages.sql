@@ -1,3 +1,5 @@
+BEGIN;
+
 CREATE TABLE pages (
   id bigint PRIMARY KEY,
   workspace_id text NOT NULL,
@@ -22,3 +24,21 @@ END $$;
 
 CREATE TRIGGER set_page_version BEFORE INSERT OR UPDATE ON pages
   FOR EACH ROW EXECUTE FUNCTION set_page_version();
+
+-- A truncation names no rows, so their pages would stay searchable.
+CREATE FUNCTION reject_truncation() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'TRUNCATE % would leave its pages searchable: use DELETE', TG_TABLE_NAME;
+END $$;
+
+CREATE TRIGGER reject_truncation BEFORE TRUNCATE ON pages EXECUTE FUNCTION reject_truncation();
+
+CREATE PUBLICATION dbz_publication FOR TABLE pages;
+
+COMMIT;
+
+-- The slot retains every later change until Debezium has published it.
+SELECT pg_create_logical_replication_slot('debezium', 'pgoutput');
+
+-- Publishes the rows of an existing table.
+UPDATE pages SET version = version;

@@ -1,12 +1,14 @@
 package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -64,9 +66,18 @@ class PostgresPipelineTest {
                 }
                 worker.destroyForcibly().waitFor();
                 changeRows(statement, 200);
+                if (killCount == 1) {
+                    // As after a crash before the worker's first flush. A new snapshot would omit the deleted rows.
+                    Files.delete(directory.resolve("connect.offsets"));
+                }
                 worker = pipeline.startWorker();
             }
+            assertPagesEqualRows(client, statement);
 
+            // The update has 2 MiB, with the former text.
+            statement.execute("INSERT INTO pages VALUES (-1, 'w0', 'Large', repeat('long text ', 100000), '{*}')");
+            statement.execute("UPDATE pages SET readers = '{group:hr}' WHERE id = -1");
+            assertThatThrownBy(() -> statement.execute("TRUNCATE pages")).hasMessageContaining("use DELETE");
             assertPagesEqualRows(client, statement);
         }
     }
