@@ -347,3 +347,8 @@ Both await a second reader. Their seeds and assertions are unchanged.
 
 The response to each alert moved from the manual into the rule's `description`, so the test is now `everyAlertDescribesItsResponse`. It still requires a response for every alert.
 `everyNamedMetricAndLabelValueExists` also reads `docs/recovery.md`, to which a metric moved.
+
+## `BackupSimulationTest.namesEachMissingOrDamagedObject*`
+
+A failed verification now makes the cluster replace the damaged objects, after which the newest restore point no longer needs them. The test's verifications therefore follow its restores
+instead of preceding them. The assertions are unchanged.

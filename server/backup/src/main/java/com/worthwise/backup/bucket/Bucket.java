@@ -69,7 +69,7 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
         return readMessage(name, BackupManifest.parser(), _ -> true).thenApply(manifest -> {
             if (manifest.getSequence() != sequence || !Chains.coversAllKeys(manifest.getPartitionsList())) {
                 throw ObjectCodec.createDamageError(
-                        url + "/" + name, "it is not a whole manifest with sequence=" + sequence);
+                        getLocation(name), "it is not a whole manifest with sequence=" + sequence);
             }
             return manifest;
         });
@@ -110,8 +110,8 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
         return callStore(() -> store.readObject(name))
                 .thenCompose(found -> found.isEmpty()
                         ? CompletableFuture.completedFuture(known)
-                        : runOnExecutor(() ->
-                                        ObjectCodec.decodeObject(found.get(), WitnessRecord.parser(), url + "/" + name))
+                        : runOnExecutor(() -> ObjectCodec.decodeObject(
+                                        found.get(), WitnessRecord.parser(), getLocation(name)))
                                 .exceptionally(failure -> {
                                     LOGGER.warn("ignoring a witness record: {}", Tasks.describeFailure(failure));
                                     return WitnessRecord.getDefaultInstance();
@@ -133,6 +133,10 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
         return tasks.runStep(() -> CompletableFuture.supplyAsync(computation, executor));
     }
 
+    private String getLocation(String name) {
+        return url + "/" + store.getPath(name);
+    }
+
     /** Returns 0 if {@code prefix} has no object. */
     private CompletableFuture<Long> findNewestSequence(String prefix) {
         return listNames(prefix, "", LISTED_MANIFEST_COUNT)
@@ -148,7 +152,7 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
     }
 
     private <M> CompletableFuture<M> readMessage(String name, Parser<M> parser, Predicate<ByteString> isExpected) {
-        String location = url + "/" + name;
+        String location = getLocation(name);
         return callStore(() -> store.readObject(name))
                 .thenCompose(found -> runOnExecutor(() -> {
                     ByteString object =

@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Timeline;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class BackupCoordinator {
     private volatile boolean foreign;
     private volatile String failure = "";
     private long failureStartMillis;
+    private long damageMillis;
     private long roundNumber;
     private long roundStartMillis;
 
@@ -116,6 +118,19 @@ public final class BackupCoordinator {
                         + " has all earlier writes");
     }
 
+    /**
+     * Starts new bases for the chains that the restore points up to {@code timeMillis} had, because increments would carry a damaged
+     * object into every later restore point. Returns false, and changes nothing, unless the cluster owns the backup at {@code url}.
+     */
+    public boolean replaceDamagedObjects(URI url, long timeMillis) {
+        if (!url.equals(bucket.url()) || !ownsBackup()) {
+            return false;
+        }
+        damageMillis = Math.max(
+                damageMillis, Math.min(timeMillis + 1, context.getClock().getWallClockMillis()));
+        return true;
+    }
+
     private boolean coversOwnKeys(List<ObjectChain> chains) {
         return !foreign
                 && Chains.coversAllKeys(chains)
@@ -152,6 +167,10 @@ public final class BackupCoordinator {
         roundNumber++;
         roundStartMillis = context.getClock().getMonotonicMillis();
         return refreshSession()
+                .thenApply(current -> {
+                    current.replaceObjectsBefore(damageMillis);
+                    return current;
+                })
                 .thenCompose(current -> current.runRound(roundNumber, handOver)
                         .thenCompose(offer -> refreshSession().thenApply(_ -> {
                             // A manifest counts only if it is the newest. A paused coordinator can create one whose
@@ -174,6 +193,13 @@ public final class BackupCoordinator {
             if (session != null && session.continuesAfter(manifest, timeline)) {
                 newest = manifest;
                 return CompletableFuture.completedFuture(session);
+            }
+            if (manifest.getSequence() < newest.getSequence()) {
+                LOGGER.warn(
+                        "restore points were deleted from {}: the newest has sequence={}, but had {}",
+                        bucket.url(),
+                        manifest.getSequence(),
+                        newest.getSequence());
             }
             closeSession();
             context.getNode().timeline().observeBucketTimeline(manifest.getTimeline());

@@ -60,6 +60,7 @@ final class BackupSession {
     private final Map<Long, String> failuresByPartitionId = new TreeMap<>();
     private final Retention retention;
     private BackupManifest newest;
+    private long damageMillis;
     private final Map<Class<?>, WrittenList> writtenListsByType = new HashMap<>();
 
     private record WrittenList(MessageLite list, ObjectReference object) {}
@@ -86,6 +87,14 @@ final class BackupSession {
             newest = manifest;
         }
         return continues;
+    }
+
+    /** Writes every object anew that a manifest before {@code newDamageMillis} can have referred to. */
+    void replaceObjectsBefore(long newDamageMillis) {
+        if (newDamageMillis > damageMillis) {
+            damageMillis = newDamageMillis;
+            writtenListsByType.clear();
+        }
     }
 
     void close() {
@@ -152,7 +161,7 @@ final class BackupSession {
                     context.getNode().router().learnDescriptor(partition);
                     failuresByPartitionId.remove(partitionId);
                     ExportStream.Round round = new ExportStream.Round(
-                            roundNumber, newest.getSequence(), startMillis, timeline.getTimelineId());
+                            roundNumber, newest.getSequence(), startMillis, timeline.getTimelineId(), damageMillis);
                     List<CompletableFuture<Boolean>> exports = new ArrayList<>();
                     exports.add(streamsById
                             .computeIfAbsent(partitionId, _ -> new ExportStream(context, bucket, Role.LOG, partitions))

@@ -39,8 +39,15 @@ final class ExportStream {
     private String incrementFailure = "";
     private String baseFailure = "";
 
-    /** {@code sequence} is that of the newest manifest at the start of the round. */
-    record Round(long number, long sequence, long startMillis, long timelineId) {}
+    /**
+     * @param sequence that of the newest manifest at the start of the round
+     * @param damageMillis a chain whose base is older can have a missing or damaged object
+     */
+    record Round(long number, long sequence, long startMillis, long timelineId, long damageMillis) {
+        boolean mayBeDamaged(ObjectChain chain) {
+            return chain.getBaseMillis() < damageMillis;
+        }
+    }
 
     ExportStream(BackupContext context, Bucket bucket, Role role, ChainTable table) {
         this.context = context;
@@ -75,7 +82,8 @@ final class ExportStream {
         if (current == null) {
             return exportBase(round, source).thenCompose(_ -> exportIncrement(round, startKey, source));
         }
-        if (Math.abs(round.startMillis() - current.getBaseMillis())
+        if (round.mayBeDamaged(current)
+                || Math.abs(round.startMillis() - current.getBaseMillis())
                         >= context.getSettings().retention().toMillis() / BASES_PER_RETENTION
                 || current.getTotalBytes() > 2 * current.getBaseBytes() + MAX_EXCESS_INCREMENT_BYTES) {
             exportBase(round, source);
@@ -128,7 +136,8 @@ final class ExportStream {
                                             .setBaseMillis(previous.getBaseMillis())
                                             .setCompleteMillis(round.startMillis())
                                             .build(),
-                                    round.number(),
+                                    // A flush waits for the chain that replaces it.
+                                    round.mayBeDamaged(previous) ? 0 : round.number(),
                                     revision);
                     if (usesNewBase && (stored || !status.hasChain())) {
                         finishedBase = null;

@@ -158,9 +158,14 @@ final class S3ObjectStore implements ObjectStore {
      * Replaces each slash after the first by a period, which sorts alike. SeaweedFS counts emptied directories against the
      * limit of a listing, and then reports it as complete.
      */
-    private String encodeKey(String name) {
+    @Override
+    public String getPath(String name) {
         int index = name.indexOf('/') + 1;
-        return keyPrefix + name.substring(0, index) + name.substring(index).replace('/', '.');
+        return name.substring(0, index) + name.substring(index).replace('/', '.');
+    }
+
+    private String encodeKey(String name) {
+        return keyPrefix + getPath(name);
     }
 
     private synchronized S3Client getClient() {

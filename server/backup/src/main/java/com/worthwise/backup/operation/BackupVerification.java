@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,14 +42,20 @@ final class BackupVerification {
     private long byteCount;
     private long problemCount;
     private int jobCount;
+    private long lastManifestMillis;
+    private long damageMillis;
 
     BackupVerification(RestoreCluster cluster, Bucket bucket) {
         this.cluster = cluster;
         this.bucket = bucket;
     }
 
-    /** Returns the counts, or fails with the names of the first missing or damaged objects. */
-    CompletableFuture<String> verifyBackup() {
+    /**
+     * Returns the counts, or fails with the names of the first missing or damaged objects.
+     *
+     * @param repair gets a time after which no restore point has added such an object, and returns true if it will replace them
+     */
+    CompletableFuture<String> verifyBackup(LongPredicate repair) {
         Phase phase = cluster.startPhase("reading every object", 0, 1);
         return RestorePoints.requireNewest(bucket)
                 .thenCompose(newest -> {
@@ -63,7 +70,10 @@ final class BackupVerification {
                                     }));
                 })
                 .thenApply(_ -> {
-                    requireNoProblem();
+                    requireNoProblem(
+                            problemCount > 0 && repair.test(damageMillis)
+                                    ? ". The restore points after the next `worthwise backup flush` will not need them"
+                                    : "");
                     return "all objects are intact. Restore points: " + manifestCount + ", objects: " + objectCount
                             + ", bytes: " + byteCount;
                 });
@@ -76,7 +86,7 @@ final class BackupVerification {
                 .thenCompose(objects -> checkInParallel(objects, found, phase.addPart(objects.size())))
                 .thenRun(() -> {
                     recordProblems(found);
-                    requireNoProblem();
+                    requireNoProblem("");
                 });
     }
 
@@ -85,10 +95,10 @@ final class BackupVerification {
         found.stream().limit(MAX_LISTED_PROBLEM_COUNT - problems.size()).forEach(problems::add);
     }
 
-    private void requireNoProblem() {
+    private void requireNoProblem(String advice) {
         if (problemCount > 0) {
             throw Tasks.createRejection(
-                    "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems));
+                    "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems) + advice);
         }
     }
 
@@ -135,6 +145,7 @@ final class BackupVerification {
                     byteCount += objects.stream()
                             .mapToLong(ObjectReference::getSizeBytes)
                             .sum();
+                    damageMillis = found.isEmpty() ? damageMillis : lastManifestMillis;
                     recordProblems(found);
                 });
     }
@@ -142,6 +153,7 @@ final class BackupVerification {
     private CompletableFuture<?> collectNewObjects(
             BackupManifest manifest, List<ObjectReference> objects, List<String> found) {
         List<ObjectReference> roots = Chains.listRoots(manifest);
+        lastManifestMillis = manifest.getTimeMillis();
         return cluster.tasks()
                 .runForEach(
                         roots.stream()

@@ -136,15 +136,24 @@ record RestoreCluster(BackupContext context, Tasks tasks, OperationStatus.Builde
     CompletableFuture<Boolean> waitForStores(KeyRange range, Phase phase) {
         return listPartitions(range)
                 .thenCompose(partitions -> tasks.runForEach(partitions, CONCURRENCY, partition -> {
-                    LongConsumer progress = phase.addPart(1);
+                    // The stores apply the loaded rows in version order.
+                    long unitCount = partition.getState().getLoadedVersion() + 1;
+                    LongConsumer progress = phase.addPart(unitCount);
                     KeyRange part = KeyRanges.intersectRanges(
                             range, partition.getPartition().getRange());
                     return waitUntil(() -> listShards(part)
                                     .thenCompose(shards -> Futures.collectResults(shards.stream()
-                                            .map(shard -> hasApplied(shard, partition.getAppliedVersion()))
+                                            .map(this::readAppliedVersion)
                                             .toList()))
-                                    .thenApply(results -> !results.contains(false)))
-                            .thenRun(() -> progress.accept(1));
+                                    .thenApply(versions -> {
+                                        versions.stream()
+                                                .min(Long::compare)
+                                                .ifPresent(
+                                                        version -> progress.accept(Math.min(version, unitCount - 1)));
+                                        return versions.stream()
+                                                .allMatch(version -> version >= partition.getAppliedVersion());
+                                    }))
+                            .thenRun(() -> progress.accept(unitCount));
                 }));
     }
 
@@ -156,7 +165,8 @@ record RestoreCluster(BackupContext context, Tasks tasks, OperationStatus.Builde
                         .toList());
     }
 
-    private CompletableFuture<Boolean> hasApplied(ShardDescriptor shard, long version) {
+    /** Returns the lowest version of the replicas that answer, or -1 if there are none or one of them does not serve. */
+    private CompletableFuture<Long> readAppliedVersion(ShardDescriptor shard) {
         Transport transport = context.getNode().environment().getTransport();
         return Futures.collectResults(shard.getReplicasList().stream()
                         .map(replica -> tasks.<StoreReplicaStatus>runStep(() -> transport.call(
@@ -167,11 +177,16 @@ record RestoreCluster(BackupContext context, Tasks tasks, OperationStatus.Builde
                                                 .build(),
                                         STATUS_TIMEOUT))
                                 .handle((answer, failure) -> failure != null
-                                        ? Optional.<Boolean>empty()
-                                        : Optional.of(answer.getAppliedVersion() >= version
-                                                && answer.getState() == StoreReplicaStatus.State.SERVING)))
+                                        ? Optional.<Long>empty()
+                                        : Optional.of(
+                                                answer.getState() == StoreReplicaStatus.State.SERVING
+                                                        ? answer.getAppliedVersion()
+                                                        : -1L)))
                         .toList())
-                .thenApply(answers -> answers.contains(Optional.of(true)) && !answers.contains(Optional.of(false)));
+                .thenApply(answers -> answers.stream()
+                        .flatMap(Optional::stream)
+                        .min(Long::compare)
+                        .orElse(-1L));
     }
 
     private CompletableFuture<RestoreStepResponse> applyStepOnce(ByteString key, RestoreStep.Builder step) {

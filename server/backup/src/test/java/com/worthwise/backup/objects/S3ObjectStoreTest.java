@@ -1,5 +1,6 @@
 package com.worthwise.backup.objects;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -134,6 +135,18 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 .cause()
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("403");
+    }
+
+    @Test
+    void returnsThePathUnderWhichOtherClientsFindAnObject() {
+        ObjectStore named = openStore("s3://backups/named", SECRET_KEY);
+        named.createObject("data/00/01-a", ByteString.copyFromUtf8("content")).join();
+        try (S3Client client = createClient(SECRET_KEY)) {
+            assertThat(client.getObjectAsBytes(
+                                    request -> request.bucket("backups").key("named/" + named.getPath("data/00/01-a")))
+                            .asUtf8String())
+                    .isEqualTo("content");
+        }
     }
 
     private static void retryUntilStarted(Path log, Runnable request) throws IOException, InterruptedException {

@@ -38,7 +38,9 @@ export function renderBackup(backup) {
     Location: backup.url,
     Restorable: isRestorable
       ? createElement("span", "stacked", backup.oldest_time, createElement("span", "", ` to ${backup.newest_time}`))
-      : "nothing yet",
+      : backup.state === "failing"
+        ? "unknown"
+        : "nothing yet",
     Lag: `${formatDuration(backup.lag_ms)}, vectors ${formatDuration(backup.vector_lag_ms)}`,
     Size: formatBytes(backup.size_bytes),
   });

@@ -28,4 +28,9 @@ public interface ObjectStore {
 
     /** Deletes those of {@code names} that exist. */
     CompletableFuture<?> deleteObjects(List<String> names);
+
+    /** Returns the path of {@code name} below the URL, as the storage's own tools show it. */
+    default String getPath(String name) {
+        return name;
+    }
 }

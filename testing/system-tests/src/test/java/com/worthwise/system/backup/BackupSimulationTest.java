@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -82,12 +83,6 @@ class BackupSimulationTest {
         List<String> names = bucket.getObjects().keySet().stream()
                 .filter(name -> name.startsWith("data/"))
                 .toList();
-        for (String name : names) {
-            ByteString intact = bucket.getObjects().remove(name);
-            assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
-                    .contains(name + " is missing");
-            bucket.getObjects().put(name, intact);
-        }
 
         BackupCluster target = new BackupCluster(2, "all=3", bucket);
         Map<String, ByteString> intactObjects = new TreeMap<>();
@@ -112,6 +107,43 @@ class BackupSimulationTest {
         }
         target.restoreBackup(RESTORE);
         assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+
+        for (String name : names) {
+            ByteString intact = bucket.getObjects().remove(name);
+            assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
+                    .contains(name + " is missing");
+            bucket.getObjects().put(name, intact);
+        }
+    }
+
+    @Test
+    void replacesTheObjectsThatAVerificationFindsMissing() {
+        BackupCluster source = startSource();
+        source.requireSuccess("POST", "/v1/admin/keys", Map.of("name", "kept", "scopes", List.of("read")));
+        editNotes(source);
+        source.flushBackup();
+        bucket.getObjects().subMap("data/", "data0").clear();
+
+        assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
+                .contains("is missing", "backup flush");
+        source.flushBackup();
+
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+
+        // The earlier restore points stay damaged. Once their batch of manifests is complete, they cause no further
+        // base.
+        IntStream.range(0, 16).forEach(_ -> source.flushBackup());
+        source.requireOutcome("failed", "backup/verifications", Map.of());
+        source.flushBackup();
+        Set<String> names =
+                Set.copyOf(bucket.getObjects().subMap("data/", "data0").keySet());
+        source.requireOutcome("failed", "backup/verifications", Map.of());
+        source.flushBackup();
+        assertThat(bucket.getObjects().subMap("data/", "data0")).containsOnlyKeys(names);
     }
 
     @Test

@@ -39,7 +39,9 @@ public final class BackupCommand {
                     "URL:        %s%nState:      %s%nRestorable: %s%nLag:        %.1f s, vectors %.1f s%nSize:       %.1f MiB",
                     status.url(),
                     status.state() + (status.detail().isEmpty() ? "" : ": " + TerminalText.escapeLine(status.detail())),
-                    status.newestTime() == null ? "nothing yet" : status.oldestTime() + " to " + status.newestTime(),
+                    status.newestTime() != null
+                            ? status.oldestTime() + " to " + status.newestTime()
+                            : status.state().equals("failing") ? "unknown" : "nothing yet",
                     (double) status.lagMs() / 1000,
                     (double) status.vectorLagMs() / 1000,
                     (double) status.sizeBytes() / (1 << 20));
