@@ -43,7 +43,7 @@ final class NextRelease {
                                 "$1, " + CLUSTER_VERSION),
                         editSource(
                                 directory,
-                                "storage/StorageEngine",
+                                "storage/engine/StorageEngine",
                                 "RECORD_FILE.getCurrentVersion\\(\\)",
                                 "RECORD_FILE.getVersionAt(clusterVersion.getState().active())"),
                         editSource(
