@@ -148,7 +148,7 @@ export class DocumentHistory {
       const change = this.changes[index] as Change;
       if (index > firstIndex && change.write.startMs > endMs) break;
       states.push(change.state);
-      if (change.confirmedMs > endMs) continue;
+      if (change.confirmedMs > endMs || change.successors.length === 0) continue;
       const successors = change.successors.filter((write) => write.startMs < endMs);
       const widened = widenState(change.state, successors);
       states.push(...successors.map((write) => applyMutation(widened, write.mutation)));

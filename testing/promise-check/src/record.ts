@@ -159,6 +159,7 @@ export type ProbeName =
   | "keyword-ranking"
   | "hybrid-matches"
   | "corpus"
+  | "small-workspaces"
   | "throttling"
   | "continuous-backup"
   | "model-change"

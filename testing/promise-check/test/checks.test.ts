@@ -48,6 +48,7 @@ function getFailedChecks(editRecord: Edit): CheckName[] {
 /** For each check, edits of the valid record that it must reject. The type makes a check without an entry an error. */
 const VIOLATIONS: Record<CheckName, Record<string, Edit>> = {
   corpus: { "a missing document": (record) => assign(record.corpus, { actual: { missing: ["page"] } }) },
+  "small-workspaces": { "a deleted document": (record) => assign(record.smallWorkspaces, { actual: ["note"] }) },
   throttling: { "a refused put with an effect": (record) => assign(record.throttling, { actual: false }) },
   "continuous-backup": { "a differing record": (record) => assign(record.continuousBackup, { actual: ["page"] }) },
   "model-change": { "the former model": (record) => assign(record.modelChange, { actual: "default" }) },

@@ -183,6 +183,7 @@ export function createValidRecord() {
     hybridMatches: createComparison("hybrid-matches", ["Falcon"]),
     ranking: createComparison("keyword-ranking", ["rare", "common"]),
     corpus: createComparison("corpus", { missing: [] }),
+    smallWorkspaces: createComparison("small-workspaces", []),
     throttling: createComparison("throttling", true),
     continuousBackup: createComparison("continuous-backup", []),
     modelChange: createComparison("model-change", "second"),

@@ -56,6 +56,7 @@ const CHECKS = {
   erasure: createComparisonCheck("erasure"),
   "rejected-chunks": createComparisonCheck("rejected-chunks"),
   corpus: createComparisonCheck("corpus"),
+  "small-workspaces": createComparisonCheck("small-workspaces"),
   throttling: createComparisonCheck("throttling"),
   "continuous-backup": createComparisonCheck("continuous-backup"),
   "model-change": createComparisonCheck("model-change"),

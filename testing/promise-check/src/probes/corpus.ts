@@ -3,9 +3,8 @@
  * and index checkpoints. Every acknowledged document must be readable, and found by its text, its title and its vector.
  */
 import type { Endpoints, Operation, SearchRequest } from "../record.js";
-import { TRANSIENT_STATUSES } from "../run/cluster-api.js";
 import type { Random } from "../run/random.js";
-import { forEachConcurrently, waitUntil } from "../run/wait.js";
+import { forEachConcurrently } from "../run/wait.js";
 import { searchUntilComplete } from "./keyword-ranking.js";
 import type { ProbeClient } from "./probe-client.js";
 
@@ -44,7 +43,8 @@ export class CorpusProbe {
       const isNew = this.pages.length === 0 || this.random.nextChance(60);
       indexes.add(isNew ? this.pages.push(undefined) - 1 : this.random.nextInteger(this.pages.length));
     }
-    await this.sendUntilAcknowledged([...indexes].map((index) => this.changePage(index)));
+    const versions = await this.client.sendBatchUntilAcknowledged([...indexes].map((index) => this.changePage(index)));
+    this.latestVersion = Math.max(...versions.values());
     const group = Math.floor(this.random.nextInteger(this.pages.length) / GROUP_SIZE);
     await this.compareGroup(CORPUS_WORKSPACE_ID, group, this.random.pickElement(this.createSearches(group)));
   }
@@ -122,22 +122,5 @@ export class CorpusProbe {
     const text = `common ${1_000_000 + group} ${words.join(" ")}`;
     this.pages[index] = { document_id, title, text };
     return { op: "put", ...common, title, text, attributes: { group } };
-  }
-
-  private async sendUntilAcknowledged(batch: Operation[]): Promise<void> {
-    let operations = batch;
-    await waitUntil("a batch of the corpus is acknowledged", async () => {
-      const { results } = await this.client.sendUntilAnswered<Endpoints["batch"]["body"]>("POST", "batch", {
-        operations,
-      });
-      operations = operations.filter((operation, index) => {
-        const { status = 0, version = 0 } = results[index] ?? {};
-        if (TRANSIENT_STATUSES.includes(status)) return true;
-        if (status !== 200) this.client.recordComparison("corpus", JSON.stringify(operation), 200, results[index]);
-        this.latestVersion = Math.max(this.latestVersion, version);
-        return false;
-      });
-      return operations.length === 0;
-    });
   }
 }

@@ -12,17 +12,20 @@ import { ORDERED_WORKSPACE_ID, OrderedWritesProbe } from "./ordered-writes.js";
 import type { ProbeClient } from "./probe-client.js";
 import { probeRejectedChunks, REJECTED_WORKSPACE_ID } from "./rejected-chunks.js";
 import { probeReopening } from "./reopening.js";
+import { SmallWorkspacesProbe } from "./small-workspaces.js";
 import { FLOOD_PROFILE, RATE_LIMIT_PROFILE, ThrottlingProbe } from "./throttling.js";
 import { probeWorkspaceListing } from "./workspace-listing.js";
 
 export interface ProbeOptions {
   backupUrl?: string;
   corpusBatchSize: number;
+  smallWorkspaceCount: number;
   sendsFloods: boolean;
 }
 
 export class Probes {
   private readonly corpus: CorpusProbe;
+  private readonly smallWorkspaces: SmallWorkspacesProbe;
   private readonly throttling: ThrottlingProbe[];
   private readonly orderedWrites: OrderedWritesProbe;
   private readonly erasure: ErasureProbe;
@@ -40,6 +43,11 @@ export class Probes {
     private readonly options: ProbeOptions,
   ) {
     this.corpus = new CorpusProbe(client, createGenerator("corpus").random, options.corpusBatchSize);
+    this.smallWorkspaces = new SmallWorkspacesProbe(
+      client,
+      createGenerator("small").random,
+      options.smallWorkspaceCount,
+    );
     const profiles = options.sendsFloods ? [RATE_LIMIT_PROFILE, FLOOD_PROFILE] : [RATE_LIMIT_PROFILE];
     this.throttling = profiles.map((profile) => new ThrottlingProbe(client, profile));
     this.workspaceIds.push(...profiles.map(({ workspaceId }) => workspaceId));
@@ -53,6 +61,7 @@ export class Probes {
       () => this.orderedWrites.sendShuffledOperations(),
       ...(this.client.cluster instanceof LocalCluster ? [() => this.erasure.editDocument()] : []),
       () => this.corpus.writeBatch(),
+      () => this.smallWorkspaces.writeBatch(),
       ...this.throttling.map((probe) => () => probe.sendBurst()),
       () => {
         const workspaceId = `reopened${this.workspaceIds.length}`;
@@ -67,6 +76,8 @@ export class Probes {
     await probeKeywordRanking(this.client);
     await probeHybridMatches(this.client);
     await this.corpus.auditWorkspace(CORPUS_WORKSPACE_ID);
+    const smallIds = this.smallWorkspaces.listWorkspaceIds();
+    await this.smallWorkspaces.compareSearches(smallIds);
     for (const probe of this.throttling) probe.recordRefusals();
     const { cluster } = this.client;
     const probes = [probeRejectedChunks(this.client)];
@@ -74,13 +85,15 @@ export class Probes {
       probes.push(probeBackup(this.client, cluster, this.orderedWrites), this.erasure.compactAndScanFiles(cluster));
       this.workspaceIds.push(RESTORED_WORKSPACE_ID, ...ERASURE_WORKSPACE_IDS);
     }
+    const { backupUrl } = this.options;
+    if (backupUrl) probes.push(this.restoreWorkspaces(backupUrl, otherWorkspaceIds.slice(0, 1)));
     await Promise.all(probes);
-    if (this.options.backupUrl) {
-      const sourceIds = [CORPUS_WORKSPACE_ID, ...otherWorkspaceIds.slice(0, 1)];
-      const copyIds = await probeContinuousBackup(this.client, this.options.backupUrl, sourceIds);
-      await this.corpus.auditWorkspace(copyIds[0] as string);
-      this.workspaceIds.push(...copyIds);
-    }
-    await probeWorkspaceListing(this.client, [...this.workspaceIds, ...otherWorkspaceIds]);
+    await probeWorkspaceListing(this.client, [...this.workspaceIds, ...smallIds, ...otherWorkspaceIds]);
+  }
+
+  private async restoreWorkspaces(backupUrl: string, otherIds: string[]): Promise<void> {
+    const copyIds = await probeContinuousBackup(this.client, backupUrl, [CORPUS_WORKSPACE_ID, ...otherIds]);
+    await this.corpus.auditWorkspace(copyIds[0] as string);
+    this.workspaceIds.push(...copyIds);
   }
 }

@@ -1,36 +1,57 @@
-/** A change of the model ends despite faults. The check `scores` compares each response with the model that it names. */
+/** Changes of the model end despite faults. The check `scores` compares each response with the model that it names. */
+import type { Random } from "../run/random.js";
 import { searchUntilComplete } from "./keyword-ranking.js";
 import type { ProbeClient } from "./probe-client.js";
 
 export const SECOND_EMBEDDER = { name: "second", dimensions: 48 };
 export const SECOND_EMBEDDER_SETTINGS = [`embedders.${SECOND_EMBEDDER.name}.dimensions=${SECOND_EMBEDDER.dimensions}`];
-/** Low enough for the change to span several faults. */
-const MAX_CHUNKS_PER_SECOND = 40;
+/** Low enough for a change to overlap the next fault. */
+const MAX_CHUNKS_PER_SECOND = 300;
 
-/** Starts the change, and returns a function that lifts its rate limit and waits for its end. */
-export async function startModelChange(client: ProbeClient, workspaceIds: string[]): Promise<() => Promise<void>> {
-  const { cluster, recorder } = client;
-  const embedder = SECOND_EMBEDDER.name;
-  recorder.logFault("change the model");
-  const operationId = await cluster.startOperation("reembeddings", {
-    embedder,
-    max_chunks_per_second: MAX_CHUNKS_PER_SECOND,
-  });
-  return async () => {
-    if ((await cluster.getOperation(operationId)).state === "running") {
-      recorder.logFault("lift the rate limit of the model change");
-      await cluster.callGateway(
-        "POST",
-        "admin/reembeddings",
-        { embedder, max_chunks_per_second: 1_000_000 },
-        { timeoutMs: 15_000 },
-      );
+export class ModelChangeProbe {
+  private embedder = "default";
+  private change?: { operationId: string; isCancellation: boolean };
+
+  constructor(
+    private readonly client: ProbeClient,
+    private readonly random: Random,
+    private readonly workspaceIds: string[],
+  ) {}
+
+  /** Starts a change to the other model if none runs, and sometimes cancels a running one. */
+  async advanceChange(): Promise<void> {
+    const { change } = this;
+    const isCancellation =
+      change !== undefined && (await this.client.cluster.getOperation(change.operationId)).state === "running";
+    if (isCancellation && (change.isCancellation || this.random.nextChance(50))) return;
+    if (!isCancellation) await this.finishChange();
+    const embedder = this.embedder === "default" ? SECOND_EMBEDDER.name : "default";
+    const request = isCancellation ? { cancel: true } : { embedder, max_chunks_per_second: MAX_CHUNKS_PER_SECOND };
+    const { status, body } = await this.client.sendUntilDecided<{ operation_id: string }>(
+      "POST",
+      "admin/reembeddings",
+      request,
+    );
+    this.client.recorder.logFault(
+      `${isCancellation ? "cancel the change, back" : "change the model"} to ${embedder}: ${status}`,
+    );
+    // The change can have ended just before its cancellation.
+    if (isCancellation && status === 400) return;
+    if (status !== 202) throw new Error(`${JSON.stringify(request)} returned ${JSON.stringify(body)}`);
+    this.embedder = embedder;
+    this.change = { operationId: body.operation_id, isCancellation };
+  }
+
+  async finishChange(): Promise<void> {
+    if (!this.change) return;
+    const { state, detail } = await this.client.cluster.waitForOperation(this.change.operationId);
+    this.client.recordComparison("model-change", `the operation (${detail})`, "succeeded", state);
+    for (const workspaceId of this.workspaceIds) {
+      const body = await searchUntilComplete(this.client, encodeURIComponent(workspaceId), {
+        query: "launch",
+        top_k: 1,
+      });
+      this.client.recordComparison("model-change", `the embedder of ${workspaceId}`, this.embedder, body.embedder);
     }
-    const { state, detail } = await cluster.waitForOperation(operationId);
-    client.recordComparison("model-change", `the operation (${detail})`, "succeeded", state);
-    for (const workspaceId of workspaceIds) {
-      const body = await searchUntilComplete(client, encodeURIComponent(workspaceId), { query: "launch", top_k: 1 });
-      client.recordComparison("model-change", `the embedder of ${workspaceId}`, embedder, body.embedder);
-    }
-  };
+  }
 }

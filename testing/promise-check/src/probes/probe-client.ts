@@ -1,6 +1,6 @@
 /** Requests of the probes. Each probe is the only writer of its workspaces, so it knows the result to expect. */
-import type { ProbeName, Problem, Recorder } from "../record.js";
-import type { ClusterApi } from "../run/cluster-api.js";
+import type { Endpoints, Operation, ProbeName, Problem, Recorder } from "../record.js";
+import { type ClusterApi, TRANSIENT_STATUSES } from "../run/cluster-api.js";
 import { waitUntil } from "../run/wait.js";
 
 export interface FinalResponse<T> {
@@ -31,6 +31,24 @@ export class ProbeClient {
     const response = await this.sendUntilDecided<T>(method, path, body);
     if (response.status !== 200) throw new Error(`${method} ${path} returned ${JSON.stringify(response.body)}`);
     return response.body;
+  }
+
+  /** Resends each operation, which must have a source version, until it is acknowledged. Returns their versions. */
+  async sendBatchUntilAcknowledged(batch: Operation[]): Promise<Map<Operation, number>> {
+    const versions = new Map<Operation, number>();
+    await waitUntil("a batch is acknowledged", async () => {
+      const operations = batch.filter((operation) => !versions.has(operation));
+      if (operations.length === 0) return true;
+      const { results } = await this.sendUntilAnswered<Endpoints["batch"]["body"]>("POST", "batch", { operations });
+      for (const [index, operation] of operations.entries()) {
+        const result = results[index];
+        if (result?.version !== undefined) versions.set(operation, result.version);
+        else if (!TRANSIENT_STATUSES.includes(result?.status ?? 0))
+          throw new Error(`${JSON.stringify(operation)} returned ${JSON.stringify(result)}`);
+      }
+      return versions.size === batch.length;
+    });
+    return versions;
   }
 
   /** Returns the `field` of every page of the listing at `path`. */

@@ -11,7 +11,7 @@ export async function probeWorkspaceListing(client: ProbeClient, expectedIds: st
   const entries = await client.readPages<{ workspace_id: string; state: string } & Counts>(
     "workspaces",
     "workspaces",
-    3,
+    Math.ceil(expectedIds.length / 40),
   );
   const listedIds = entries.map((entry) => entry.workspace_id).sort();
   client.recordComparison("workspace-listing", "the list of IDs", [...expectedIds].sort(), listedIds);

@@ -32,8 +32,8 @@ export class FaultInjector {
     private readonly recorder: Recorder,
     private readonly random: Random,
     private readonly pauseMs: number,
-    /** Starts an operation before each fault, and returns a function that checks it after the recovery. */
-    private readonly startOperation: () => Promise<() => Promise<void>>,
+    /** Starts operations before each fault, and can return a function that checks them after the recovery. */
+    private readonly startOperations: () => Promise<(() => Promise<void>) | undefined>,
   ) {}
 
   /** Kills all nodes `fullRestartCount` times and runs each other fault once, in random order, each during a split. */
@@ -100,7 +100,7 @@ export class FaultInjector {
 
   private async injectFaults(faults: (() => Promise<void>)[]): Promise<void> {
     for (const injectFault of this.random.shuffleElements(faults)) {
-      const checkOperation = await this.startOperation();
+      const checkOperations = await this.startOperations();
       const errorRate = this.random.pickElement([0, 0, 0.3]);
       const isStalled = this.random.nextChance(30);
       const finishSplit = await this.startNextSplit();
@@ -109,7 +109,7 @@ export class FaultInjector {
       await this.configureEmbedder(false, 0);
       await this.cluster.waitUntilHealthy();
       await finishSplit();
-      await checkOperation();
+      await checkOperations?.();
       await sleep(OUTAGE_MS);
     }
   }

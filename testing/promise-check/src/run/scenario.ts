@@ -5,7 +5,7 @@ import { History } from "../history.js";
 import { startCertificateReload } from "../probes/certificate-reload.js";
 import { CORPUS_WORKSPACE_ID } from "../probes/corpus.js";
 import { type ProbeOptions, Probes } from "../probes/index.js";
-import { SECOND_EMBEDDER, startModelChange } from "../probes/model-change.js";
+import { ModelChangeProbe, SECOND_EMBEDDER } from "../probes/model-change.js";
 import { ProbeClient } from "../probes/probe-client.js";
 import { type Operation, Recorder, readRecord, type SearchRequest } from "../record.js";
 import { AUTOSAVE_WORKSPACE_ID, AutosaveActor, createAutosavePages } from "./autosave.js";
@@ -112,18 +112,21 @@ export class Scenario {
 
   private async injectFaults(cluster: LocalCluster): Promise<void> {
     const { options } = this;
+    const modelChange = options.changesModel
+      ? new ModelChangeProbe(this.probeClient, new Random(`${options.seed}:model`), WORKSPACE_IDS)
+      : undefined;
+    const startOperations = async () => {
+      await modelChange?.advanceChange();
+      return options.tlsDirectory ? startCertificateReload(this.probeClient, cluster, options.tlsDirectory) : undefined;
+    };
     const faults = new FaultInjector(
       cluster,
       this.recorder,
       new Random(`${options.seed}:faults`),
       options.pauseMs,
-      async () =>
-        options.tlsDirectory ? startCertificateReload(this.probeClient, cluster, options.tlsDirectory) : async () => {},
+      startOperations,
     );
     if (options.settings.includes(BACKLOG_SETTING)) await this.probeBacklog(faults);
-    const finishModelChange = options.changesModel
-      ? await startModelChange(this.probeClient, WORKSPACE_IDS)
-      : undefined;
     const waitForService = () => this.waitForService();
     for (let round = 0; round < options.roundCount; round++) {
       await faults.runRound(options.fullRestartCount);
@@ -132,7 +135,7 @@ export class Scenario {
       if (options.zoneCount) await faults.runZoneRound(waitForService);
       if (options.cutsNetwork) await faults.runNetworkRound(waitForService);
     }
-    await finishModelChange?.();
+    await modelChange?.finishChange();
     await faults.splitWorkspace(AUTOSAVE_WORKSPACE_ID);
   }
 
