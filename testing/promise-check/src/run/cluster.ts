@@ -96,7 +96,7 @@ export class LocalCluster extends ClusterApi {
     execFileSync(WORTHWISE, ["cluster", "stop", "--data-dir", this.dataDirectory], { stdio: "ignore" });
   }
 
-  async runCommand(...words: string[]): Promise<void> {
+  private async runCommand(...words: string[]): Promise<void> {
     await this.runClientCommand(["cluster", ...words]);
   }
 
@@ -110,6 +110,11 @@ export class LocalCluster extends ClusterApi {
       "",
       this.usesGroupIds ? getGroupId(node) : undefined,
     );
+  }
+
+  /** `nodes` must be all that are down. */
+  async startNodes(nodes: ClusterNode[]): Promise<void> {
+    await (this.usesGroupIds ? Promise.all(nodes.map((node) => this.startNode(node))) : this.runCommand("start"));
   }
 
   async killNode(node: ClusterNode): Promise<void> {

@@ -6,7 +6,7 @@ import { promisify } from "node:util";
 import type { Recorder } from "../record.js";
 import type { ClusterNode, LocalCluster } from "./cluster.js";
 import { flipBits } from "./files.js";
-import { assignGroupIds, runWhileBlocked } from "./firewall.js";
+import { runWhileBlocked } from "./firewall.js";
 import type { Random } from "./random.js";
 import { startSplit } from "./splits.js";
 import { waitUntil } from "./wait.js";
@@ -71,9 +71,11 @@ export class FaultInjector {
     ]);
   }
 
-  /** Cuts off a node in both directions and in each one, and then a zone, and separates two zones. */
+  /**
+   * Cuts off a node in both directions and in each one, and then a zone, and separates two zones. Call it after
+   * `runRound`, whose restart of all nodes gives each its group ID.
+   */
   async runNetworkRound(waitForService: () => Promise<void>): Promise<void> {
-    await assignGroupIds(this.cluster, this.recorder);
     const cutOff = (nodes: ClusterNode[], direction: Direction, others = this.listOtherNodes(nodes)) => {
       this.recorder.logFault(`block ${direction} connections of ${formatNames(nodes)} with ${formatNames(others)}`);
       const routes = [
@@ -207,7 +209,7 @@ export class FaultInjector {
     await Promise.all(nodes.map((node) => this.cluster.killNode(node)));
     await beforeStart(nodes);
     this.recorder.logFault(`service has resumed without ${formatNames(nodes)}`);
-    await this.cluster.runCommand("start");
+    await this.cluster.startNodes(nodes);
   }
 
   private async pauseNode(node: ClusterNode, durationMs: number): Promise<void> {
@@ -246,6 +248,6 @@ export class FaultInjector {
   private async restartAllNodes(): Promise<void> {
     this.recorder.logFault("kill every node");
     await Promise.all(this.cluster.listNodes().map((node) => this.cluster.killNode(node)));
-    await this.cluster.runCommand("start");
+    await this.cluster.startNodes(this.cluster.listNodes());
   }
 }

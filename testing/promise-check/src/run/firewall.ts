@@ -1,10 +1,8 @@
 /** Drops packets between local nodes with nftables. Nodes share one address, so a rule selects its source by group ID. */
 import { execFile } from "node:child_process";
-import { statSync } from "node:fs";
 import { networkInterfaces } from "node:os";
 import { promisify } from "node:util";
-import type { Recorder } from "../record.js";
-import { type ClusterNode, getGroupId, getPort, type LocalCluster } from "./cluster.js";
+import { type ClusterNode, getGroupId, getPort } from "./cluster.js";
 
 const TABLE = "inet promise_check";
 const runProgram = promisify(execFile);
@@ -15,17 +13,6 @@ export async function prepareNamespace(): Promise<void> {
     throw new Error("--cut-network requires a new network namespace: run the command with `unshare --net`");
   }
   await runProgram("ip", ["link", "set", "lo", "up"]);
-}
-
-/** Restarts each node that `cluster start` has started, because those share one group ID. */
-export async function assignGroupIds(cluster: LocalCluster, recorder: Recorder): Promise<void> {
-  for (const node of cluster.listNodes()) {
-    if (statSync(`/proc/${node.pid}`).gid === getGroupId(node)) continue;
-    recorder.logFault(`restart ${node.name} cleanly`);
-    await cluster.runCommand("stop-node", node.name);
-    await cluster.startNode(node);
-    await cluster.waitUntilHealthy();
-  }
 }
 
 /** Blocks the open and new connections from `sources` to `targets` during `action`. Clients still reach every node. */
