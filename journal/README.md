@@ -170,3 +170,4 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Documentation
 
 - [A manual of half the length](short-manual.md)
+- [Packages by feature, and internals in package comments](package-layout.md)
