@@ -110,6 +110,16 @@ public class SegmentContext {
         return damage;
     }
 
+    /** Runs after a replica has opened or installed {@code segment}. It must not block. */
+    protected void handleNewSegment(Segment segment) {}
+
+    /** Returns true if {@code file} holds a current segment of an open replica. */
+    public boolean isFileInUse(SegmentFile file) {
+        return replicaLayers.stream()
+                .flatMap(layers -> layers.getSegments().stream())
+                .anyMatch(segment -> segment.file.equals(file));
+    }
+
     /** Call it after a replica's segments have changed. */
     synchronized void recountDirectoryBytes() {
         metrics.directoryBytes.set(replicaLayers.stream()

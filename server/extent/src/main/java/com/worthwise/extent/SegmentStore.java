@@ -77,6 +77,7 @@ public final class SegmentStore {
             }
         }
         context.recountDirectoryBytes();
+        segments.forEach(context::handleNewSegment);
         unnamedFiles.forEach(name -> context.disk.deletePath(SegmentFile.getDirectory(path) + "/" + name));
     }
 
@@ -205,5 +206,6 @@ public final class SegmentStore {
         rows.write(mutations);
         layers.replaceSegments(segments, includesFrozenBuffer);
         context.recountDirectoryBytes();
+        context.handleNewSegment(segment);
     }
 }

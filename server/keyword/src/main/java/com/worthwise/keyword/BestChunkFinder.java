@@ -41,6 +41,10 @@ final class BestChunkFinder {
     private static final int LOOKUP_COST = 64;
     /** One chunk of a tier costs as much as this many chunks of {@link SearchStorage#selectAllChunks}. */
     private static final int TIER_CHUNK_COST = 128;
+    /** One chunk of {@link SearchStorage#selectAllChunks} costs as much as this many of {@link SearchStorage#selectIndexedChunks}. */
+    private static final int INDEX_SPEEDUP = 32;
+    /** With fewer checks for each selected chunk, marking all selected ones costs more than the checks. */
+    private static final int MIN_INDEXED_CHECK_COUNT = 16;
 
     private final List<SourcePostings> sources;
     private final SearchStorage storage;
@@ -53,6 +57,7 @@ final class BestChunkFinder {
 
     private final long chunkCount;
     private int leadingCount;
+    private boolean restrictedByIndex;
     private boolean restricted;
     /** The allowed chunks for each one that the storage selects, as far as that is known before a scan. */
     private double checksPerSelection = 1;
@@ -101,16 +106,27 @@ final class BestChunkFinder {
         long candidateCount = Math.min(
                 countAllowedChunks(),
                 includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
-        if (restricted
-                || checkCount < 4
-                || Math.min((double) candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST < chunkCount) {
+        double checkCost = Math.min((double) candidateCount, checkCount * selectedCount) * TIER_CHUNK_COST;
+        boolean usesIndex = !restricted
+                && !restrictedByIndex
+                && checkCount >= MIN_INDEXED_CHECK_COUNT
+                && isIndexCheaperThan(checkCost);
+        if (!usesIndex && (restricted || checkCount < 4 || checkCost < chunkCount)) {
             return false;
         }
-        restricted = true;
+        // The index can allow many chunks that the storage rejects, so the complete pass may still follow.
+        restrictedByIndex = true;
+        restricted = !usesIndex;
         checksPerSelection = 1;
-        sources.forEach(SourcePostings::restrictToSelectedChunks);
+        sources.forEach(source -> source.restrictToSelectedChunks(usesIndex));
         leadingCount = Math.max(leadingCount, countInitialLeadingTerms());
         return true;
+    }
+
+    /** {@code cost} is in chunks of {@link SearchStorage#selectAllChunks}. */
+    private boolean isIndexCheaperThan(double cost) {
+        long indexedCount = cost * INDEX_SPEEDUP < chunkCount ? 0 : storage.countIndexedChunks();
+        return 2 * indexedCount > chunkCount && chunkCount - indexedCount + (double) indexedCount / INDEX_SPEEDUP <= cost;
     }
 
     private long countAllowedChunks() {

@@ -26,4 +26,14 @@ public interface SearchStorage {
      * too. A search calls it only after many rejections.
      */
     BitSet selectAllChunks(int sourceIndex);
+
+    /** Returns the number of chunks in the sources for which {@link #selectIndexedChunks} has an index. */
+    default long countIndexedChunks() {
+        return 0;
+    }
+
+    /** Like {@link #selectAllChunks}. With an index of the source it is far cheaper, but can return many more ordinals. */
+    default BitSet selectIndexedChunks(int sourceIndex) {
+        return selectAllChunks(sourceIndex);
+    }
 }

@@ -71,6 +71,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -131,6 +132,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 new BuildQueue(environment.createWorkerPool(INDEX_LOAD_CORE_SHARE), MAX_INDEX_LOAD_COUNT),
                 environment.createWorkerPool(INDEX_ENCODING_CORE_SHARE),
                 environment.createWorkerPool(1),
+                new AtomicBoolean(),
                 environment.getDisk(),
                 environment.getTransport(),
                 environment.getClock(),

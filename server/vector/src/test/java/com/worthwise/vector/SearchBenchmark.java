@@ -34,6 +34,7 @@ import com.worthwise.vector.search.ReplicaIndexes;
 import com.worthwise.vector.search.SearchContext;
 import com.worthwise.vector.search.VectorSearch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -134,6 +135,7 @@ public final class SearchBenchmark {
                     new BuildQueue(loop, 1),
                     loop,
                     loop,
+                    new AtomicBoolean(true),
                     disk,
                     null,
                     new SystemClock(),

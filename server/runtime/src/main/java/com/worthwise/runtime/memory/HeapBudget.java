@@ -16,11 +16,13 @@ public enum HeapBudget {
     PENDING_CHUNKS("vector.max_resident_chunks", 1024, 0.05, 512),
     VECTOR_BUFFERS("vector.write_buffer_size", 1, 0.06, 256),
     /** Also gets what the maximums of the other budgets leave. */
-    INDEX_CACHE("vector.index_cache_size", 1, 0.07, Integer.MAX_VALUE),
+    INDEX_CACHE("vector.index_cache_size", 1, 0.06, Integer.MAX_VALUE),
     /** The principals and filters of the searches that the stores have admitted, from all gateways. */
     SEARCH_FILTERS(null, 1, 0.04, 256),
     /** The write buffers of the keyword postings, and which chunks of recently searched workspaces have ended. */
     KEYWORD_POSTINGS("keyword.write_buffer_size", 1, 0.03, 256),
+    /** The indexes of readers and attributes for the keyword searches of large workspaces. */
+    KEYWORD_ACCESS_INDEXES(null, 1, 0.01, 1024),
     /** Held only during a start, before the other budgets fill. */
     WAL_REPLAY("raft.wal_checkpoint_bytes", 1, 0.20, 256);
 

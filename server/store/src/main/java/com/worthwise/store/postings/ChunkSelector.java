@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides which chunks one search may return: those that are live, and whose newest header passes its filter. */
 final class ChunkSelector {
     /** Bounds the pages in memory: once for those of the chunks, and once for those of newer layers. */
-    private static final int MAX_BATCH_BYTES = 2 << 20;
+    static final int MAX_BATCH_BYTES = 2 << 20;
 
-    private static final int MAX_BATCH_PAGE_COUNT = 256;
+    static final int MAX_BATCH_PAGE_COUNT = 256;
 
     private final PostingsContext context;
     private final WorkspacePostings postings;

@@ -1,5 +1,6 @@
 package com.worthwise.store.postings;
 
+import com.worthwise.extent.Segment;
 import com.worthwise.extent.SegmentContext;
 import com.worthwise.extent.file.ExtentMetrics;
 import com.worthwise.extent.file.SectionCache;
@@ -19,14 +20,15 @@ public final class PostingsContext extends SegmentContext {
     private static final double BUFFER_SHARE = 0.75;
 
     final EndedChunkCache endedChunks;
+    final AccessIndexes accessIndexes;
     final Counter discardedPostings;
 
     /** The databases that must discard their postings when they next open. */
     private final Set<String> damagedPaths = ConcurrentHashMap.newKeySet();
 
-    /** {@code heapBytes} is for buffers and for the liveness of recently searched workspaces. */
+    /** {@code heapBytes} is for buffers and for the liveness of recently searched workspaces. {@code accessIndexBytes} is on the heap too. */
     public PostingsContext(
-            Disk disk, Executor backgroundExecutor, SectionCache cache, long heapBytes, ExtentMetrics metrics) {
+            Disk disk, Executor backgroundExecutor, SectionCache cache, long heapBytes, long accessIndexBytes, ExtentMetrics metrics) {
         super(
                 disk,
                 backgroundExecutor,
@@ -36,7 +38,13 @@ public final class PostingsContext extends SegmentContext {
                 (long) (BUFFER_SHARE * (double) heapBytes),
                 metrics);
         endedChunks = new EndedChunkCache(heapBytes - maxBufferBytes);
+        accessIndexes = new AccessIndexes(this, accessIndexBytes);
         discardedPostings = metrics.registerCounter("discarded.indexes", "Times that damaged postings were deleted");
+    }
+
+    @Override
+    protected void handleNewSegment(Segment segment) {
+        accessIndexes.indexLongRuns(segment);
     }
 
     /** The rows are intact, so the replica must reopen and not be copied again. */

@@ -18,6 +18,7 @@ import com.worthwise.runtime.format.RowFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,6 +167,20 @@ public final class PostingsDatabase extends LayeredDatabase {
             pageCount += range.endIndex() - range.startIndex();
         }
         return pageCount;
+    }
+
+    /** Returns a workspace with at least {@code minPageCount} pages, or null. It can miss one that has under a quarter of those in each segment. */
+    public @Nullable ByteString findLargeWorkspace(int minPageCount) {
+        int interval = Math.ceilDiv(minPageCount, 4);
+        for (Segment segment : layers.getSegments()) {
+            for (int index = interval - 1; index < segment.getExtentCount(); index += interval) {
+                ByteString workspaceKey = segment.directory.getWorkspaceKey(index);
+                if (countPages(workspaceKey) >= minPageCount) {
+                    return workspaceKey;
+                }
+            }
+        }
+        return null;
     }
 
     @Override

@@ -39,6 +39,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
 
     private final IntArrayList searchedChunkCounts = new IntArrayList();
     private final Long2ObjectMap<Candidate.Builder> candidatesByChunk = new Long2ObjectOpenHashMap<>();
+    private @Nullable IndexedChunkSelector indexedSelector;
     private SectionReader termPages;
     private long examinedCount;
     private boolean incomplete;
@@ -144,6 +145,22 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
             searched.set(index, selected.get(source.toOrdinal(index)));
         }
         return searched;
+    }
+
+    /** A small workspace has all its pages in memory, and a list of documents limits the pages that a search reads. */
+    @Override
+    public long countIndexedChunks() {
+        if (postings.isExact() || request.getFilter().hasDocuments()) {
+            return 0;
+        }
+        indexedSelector = new IndexedChunkSelector(context, postings, pageLogRate, request.getFilter(), this::mustStop);
+        return indexedSelector.countIndexedChunks();
+    }
+
+    @Override
+    public BitSet selectIndexedChunks(int sourceIndex) {
+        BitSet selected = indexedSelector == null ? null : indexedSelector.selectChunks(sources.get(sourceIndex));
+        return selected == null ? selectAllChunks(sourceIndex) : selected;
     }
 
     @Override

@@ -69,6 +69,11 @@ final class WorkspacePostings implements AutoCloseable {
         }
     }
 
+    /** Returns true if the workspace is small enough for a search to read all its pages. */
+    boolean isExact() {
+        return exact;
+    }
+
     void readSections() {
         reader.readRequestedSections();
     }

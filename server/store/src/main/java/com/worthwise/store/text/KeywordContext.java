@@ -9,6 +9,7 @@ import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.store.postings.PostingsContext;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class KeywordContext {
     final Counter indexedChunks;
     final AtomicLong backfillingReplicas = new AtomicLong();
 
+    /** See {@link KeywordWarmUp}. */
+    final AtomicBoolean warmUpStarted = new AtomicBoolean();
+
     /** Without {@code sharedCache}, the cache of the node's vector store, the postings get that store's memory. */
     KeywordContext(NodeEnvironment environment, @Nullable SectionCache sharedCache) {
         this.environment = environment;
@@ -30,6 +34,7 @@ final class KeywordContext {
                 environment.getBackgroundExecutor(),
                 sharedCache == null ? createCache(environment, metrics) : sharedCache,
                 environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_POSTINGS),
+                environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_ACCESS_INDEXES),
                 metrics);
         backfillExecutor = environment.createWorkerPool(TextStoreFactory.BACKFILL_CORE_SHARE);
         searches = metrics.registerCounter("index.searches", "Searches of postings");

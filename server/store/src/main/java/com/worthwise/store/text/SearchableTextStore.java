@@ -36,6 +36,7 @@ final class SearchableTextStore implements Store {
         indexer = new DocumentIndexer(database, context.indexedChunks);
         backfill = new PostingsBackfill(replica, context, database, indexer);
         backfill.start();
+        new KeywordWarmUp(replica, context, database, rows).startIfDue();
     }
 
     TextStore getRows() {

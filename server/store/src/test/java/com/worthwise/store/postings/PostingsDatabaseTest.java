@@ -54,6 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,10 +75,12 @@ class PostingsDatabaseTest {
     private final NavigableMap<ByteString, Page> pagesByKey = new TreeMap<>(Keys::compareKeys);
     private SplittableRandom random = new SplittableRandom(1);
     private SimulatedNode node;
+    private SimpleMeterRegistry registry;
     private PostingsContext context;
     private PostingsDatabase database;
     private long version;
     private long analyzedChunkCount;
+    private long accessIndexBytes = 1 << 20;
     private boolean nearDeadline;
 
     /** {@code texts} are the distinct chunks. */
@@ -150,6 +153,63 @@ class PostingsDatabaseTest {
             assertSearchEqualsScan("large", "rare", 50, false);
         }
         assertPostingsMatchPages();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400_000, 8_000_000})
+    void selectiveSearchWithAccessIndexesSeesGrantsAndRevocationsInEveryLayer(long heapBytes) {
+        startNode(heapBytes, 0);
+        importLargeWorkspace();
+        for (int round = 0; round < 8; round++) {
+            for (int count = round % 3 == 0 ? 1000 : 50; count > 0; count--) {
+                editPage(createKey("large", random.nextInt(9000)));
+            }
+            for (int count = 0; count < 30; count++) {
+                // The first documents have equal hashes.
+                ByteString key = createKey("large", random.nextInt(count < 3 ? 20 : 200));
+                putPage(key, "w1", random.nextInt(3) > 0 ? "rare" : "u1", pagesByKey.containsKey(key) ? pagesByKey.get(key).texts : createTexts(3));
+            }
+            for (int count = 0; count < 3; count++) {
+                assertSearchEqualsScan("large", "rare", count == 0 ? 5 : 1000, false);
+                simulation.runFor(Duration.ofSeconds(1));
+            }
+            writeBuffer();
+        }
+        assertThat(getAccessIndexBytes()).isPositive();
+
+        database.close();
+        assertThat(getAccessIndexBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, true", "10000, false"})
+    void secondSelectiveSearchReadsFewPagesIfTheAccessIndexFits(long capacityBytes, boolean fits) {
+        accessIndexBytes = capacityBytes;
+        startNode(8_000_000, 0);
+        importLargeWorkspace();
+        SearchKeywordsRequest request = createRequest("large", "nobody", 10);
+        double firstBytes = measureReadBytes(request);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(measureReadBytes(request) < firstBytes / 2).isEqualTo(fits);
+        assertThat(getAccessIndexBytes()).isLessThanOrEqualTo(capacityBytes);
+    }
+
+    @Test
+    void longRunHasItsAccessIndexBeforeTheFirstSearchAfterARestart() {
+        startNode(64_000_000, 0);
+        List<String> texts = IntStream.range(0, 30).mapToObj(index -> "w" + index).toList();
+        for (int index = 0; index < 9500; index++) {
+            putPage(createKey("large", index), "", index == 500 ? "rare" : "u1", texts);
+        }
+        simulation.waitForResult(database.eraseObsoleteData());
+        database.flush();
+        node.crash();
+        startNode(64_000_000, 0);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getAccessIndexBytes()).isPositive();
+        assertSearchEqualsScan("large", "rare", 50, true);
     }
 
     /** The workspace then grows past the size up to which a search reads all pages, while its first segment stays as it is. */
@@ -230,6 +290,7 @@ class PostingsDatabaseTest {
                     threads,
                     new SectionCache(() -> 100_000, metrics),
                     150_000,
+                    0,
                     metrics);
             database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
             for (int index = 0; index < pageCount; index++) {
@@ -419,14 +480,26 @@ class PostingsDatabaseTest {
 
     private void startNode(long heapBytes, long cacheBytes) {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
-        ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+        registry = new SimpleMeterRegistry();
+        ExtentMetrics metrics = new ExtentMetrics(registry, "");
         context = new PostingsContext(
                 node.getDisk(),
                 node.getBackgroundExecutor(),
                 new SectionCache(() -> cacheBytes, metrics),
                 heapBytes,
+                accessIndexBytes,
                 metrics);
         database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
+    }
+
+    private double getAccessIndexBytes() {
+        return registry.get("access_indexes.bytes").gauge().value();
+    }
+
+    private double measureReadBytes(SearchKeywordsRequest request) {
+        double startBytes = context.metrics.extentReadBytes.count();
+        search(request);
+        return context.metrics.extentReadBytes.count() - startBytes;
     }
 
     /** The first 20 documents have equal hashes in pairs. */

@@ -335,6 +335,7 @@ final class CachedWorkspace {
     private void finishLoad(WorkspaceIndex created, boolean planesComplete) {
         context.metrics().indexLoads.increment();
         Objects.requireNonNull(planeLoader).finishLoad(planesComplete);
+        new IndexWarmUp(context, replica, workspaceKey, created).startIfDue();
         finishBuild(created);
     }
 

@@ -7,6 +7,7 @@ import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 
 /**
@@ -17,6 +18,7 @@ import java.util.function.BiConsumer;
  * @param refinementThreshold the chunk count from which new vectors get refined codes
  * @param encodingExecutor encodes new vectors for the loaded indexes, and applies their changes
  * @param restoreExecutor loads indexes from their checkpoints, which takes seconds and so may use every core
+ * @param warmUpStarted see {@link IndexWarmUp}
  * @param defectReporter see {@link com.worthwise.runtime.NodeEnvironment#reportDefect}
  */
 public record SearchContext(
@@ -30,6 +32,7 @@ public record SearchContext(
         BuildQueue loadQueue,
         Executor encodingExecutor,
         Executor restoreExecutor,
+        AtomicBoolean warmUpStarted,
         Disk disk,
         Transport transport,
         Clock clock,
@@ -48,6 +51,7 @@ public record SearchContext(
                 loadQueue,
                 encodingExecutor,
                 restoreExecutor,
+                warmUpStarted,
                 disk,
                 transport,
                 clock,

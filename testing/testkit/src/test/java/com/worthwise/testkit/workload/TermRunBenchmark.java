@@ -101,6 +101,11 @@ final class TermRunBenchmark {
             return selectedChunks.get(sourceIndex);
         }
 
+        @Override
+        public long countIndexedChunks() {
+            return runs.stream().mapToLong(stored -> stored.run.getChunkCount()).sum();
+        }
+
         private boolean isSelected(long chunk) {
             return (HashCommon.murmurHash3(1 + chunk / 8) >>> 11) * 0x1p-53 < selectivity;
         }
