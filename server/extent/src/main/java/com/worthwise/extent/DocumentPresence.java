@@ -13,6 +13,9 @@ public final class DocumentPresence {
     /** A document takes at least 34 bytes of its section, so it gets at least 17 bits, and under 2% of the tests pass by chance. */
     private static final int SECTION_BYTES_PER_WORD = 128;
 
+    /** Long lists of readers make the sections far larger than that. This suffices for 2 million documents. */
+    private static final int MAX_WORD_COUNT = 1 << 19;
+
     private final Segment.ExtentRange range;
     private final AtomicLongArray words;
 
@@ -23,7 +26,8 @@ public final class DocumentPresence {
 
     DocumentPresence(Segment.ExtentRange range) {
         this.range = range;
-        words = new AtomicLongArray((int) (1 + range.sumDocumentBytes() / SECTION_BYTES_PER_WORD));
+        words = new AtomicLongArray(
+                (int) Math.min(MAX_WORD_COUNT, 1 + range.sumDocumentBytes() / SECTION_BYTES_PER_WORD));
         knownFlags = new AtomicIntegerArray(range.endIndex() - range.startIndex());
         unknownCount = new AtomicInteger(knownFlags.length());
     }

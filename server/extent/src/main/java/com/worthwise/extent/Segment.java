@@ -33,7 +33,7 @@ public final class Segment implements Layer {
     private final SegmentContext context;
     private final long itemCount;
 
-    /** By the index of a workspace's first extent. Only the workspaces that have an index get one. */
+    /** By the index of a workspace's first extent. Only large workspaces get one. */
     private final Map<Integer, DocumentPresence> presences = new ConcurrentHashMap<>(0);
 
     /** The extents of one workspace: those from {@code startIndex} up to {@code endIndex}. */

@@ -126,7 +126,8 @@ final class BestChunkFinder {
     /** {@code cost} is in chunks of {@link SearchStorage#selectAllChunks}. */
     private boolean isIndexCheaperThan(double cost) {
         long indexedCount = cost * INDEX_SPEEDUP < chunkCount ? 0 : storage.countIndexedChunks();
-        return 2 * indexedCount > chunkCount && chunkCount - indexedCount + (double) indexedCount / INDEX_SPEEDUP <= cost;
+        return 2 * indexedCount > chunkCount
+                && chunkCount - indexedCount + (double) indexedCount / INDEX_SPEEDUP <= cost;
     }
 
     private long countAllowedChunks() {

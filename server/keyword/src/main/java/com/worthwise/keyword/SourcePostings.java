@@ -73,7 +73,9 @@ final class SourcePostings {
     /** Allows only chunks that the storage can select, as far as its index knows if {@code usesIndex} is set. */
     void restrictToSelectedChunks(boolean usesIndex) {
         if (countAllowedChunks() > 0) {
-            BitSet selected = (BitSet) (usesIndex ? storage.selectIndexedChunks(sourceIndex) : storage.selectAllChunks(sourceIndex)).clone();
+            BitSet selected = (BitSet)
+                    (usesIndex ? storage.selectIndexedChunks(sourceIndex) : storage.selectAllChunks(sourceIndex))
+                            .clone();
             if (allowedChunks != null) {
                 selected.and(allowedChunks);
             }

@@ -144,9 +144,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.getBackgroundExecutor(),
                 environment.createWorkerPool(0),
                 codec,
-                () -> Math.max(
-                        Math.max(minCodeCacheBytes, cache.getSectionBytes()),
-                        cache.getSectionBytes() + cache.getSpareCodeBytes() - governor.getWithheldBytes()),
+                () -> Math.max(minCodeCacheBytes, cache.computeExtentCacheBytes(governor.getWithheldBytes())),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);

@@ -8,9 +8,9 @@ import com.worthwise.extent.StoredDocuments;
 import com.worthwise.extent.file.BlockRead;
 import com.worthwise.extent.file.FileSection;
 import com.worthwise.extent.file.ReadBuffers;
+import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.index.terms.TermPostings;
 import com.worthwise.index.terms.TermQuery;
-import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.store.AccessTerms;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -52,7 +52,10 @@ final class AccessIndex {
             }
             try (ReadBuffers buffers = new ReadBuffers()) {
                 BlockRead read = new BlockRead(
-                        new FileSection(run, offset, Math.toIntExact(run.getPage(end - 1).getRunOffset() - offset)),
+                        new FileSection(
+                                run,
+                                offset,
+                                Math.toIntExact(run.getPage(end - 1).getRunOffset() - offset)),
                         buffers);
                 context.readBlocks(List.of(read));
                 for (int pageIndex = start; pageIndex < end; pageIndex++) {
@@ -60,7 +63,9 @@ final class AccessIndex {
                     index.addPage(
                             new StoredDocuments(
                                     workspaceKey,
-                                    read.getBytes().asSlice(page.entry().offset() - offset).asByteBuffer()),
+                                    read.getBytes()
+                                            .asSlice(page.entry().offset() - offset)
+                                            .asByteBuffer()),
                             page.getFirstOrdinal());
                 }
             }

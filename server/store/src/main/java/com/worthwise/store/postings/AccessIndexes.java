@@ -104,7 +104,8 @@ final class AccessIndexes {
                             context,
                             RunLocation.findRun(build.segment, build.extentIndex),
                             sizeBytes -> context.isFileInUse(build.segment.file)
-                                    && usedBytes.get() + sizeBytes <= capacityBytes / (entry.requestedBySearch ? 1 : 2));
+                                    && usedBytes.get() + sizeBytes
+                                            <= capacityBytes / (entry.requestedBySearch ? 1 : 2));
             if (index != null) {
                 usedBytes.addAndGet(index.estimateHeapBytes());
                 entry.index = index;

@@ -28,7 +28,12 @@ public final class PostingsContext extends SegmentContext {
 
     /** {@code heapBytes} is for buffers and for the liveness of recently searched workspaces. {@code accessIndexBytes} is on the heap too. */
     public PostingsContext(
-            Disk disk, Executor backgroundExecutor, SectionCache cache, long heapBytes, long accessIndexBytes, ExtentMetrics metrics) {
+            Disk disk,
+            Executor backgroundExecutor,
+            SectionCache cache,
+            long heapBytes,
+            long accessIndexBytes,
+            ExtentMetrics metrics) {
         super(
                 disk,
                 backgroundExecutor,

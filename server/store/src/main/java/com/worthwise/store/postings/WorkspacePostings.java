@@ -2,12 +2,15 @@ package com.worthwise.store.postings;
 
 import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.DocumentPresence;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.keyword.TermRun;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,6 +40,12 @@ final class WorkspacePostings implements AutoCloseable {
     /** For each layer, the index after its last source. */
     private final IntArrayList layerEnds = new IntArrayList();
 
+    /** For each document hash of {@link #requestNewerPages}, one bit for each layer that is known to lack it. */
+    private final Long2LongMap absentLayersByHash = new Long2LongOpenHashMap(0);
+
+    /** By index among the segments. */
+    private final @Nullable DocumentPresence[] presences;
+
     private final boolean exact;
     private long chunkCount;
 
@@ -45,6 +54,7 @@ final class WorkspacePostings implements AutoCloseable {
         this.context = context;
         this.workspace = workspace;
         reader = new SectionReader(context, logRate);
+        presences = new DocumentPresence[workspace.ranges.size()];
 
         for (BufferedDocuments documents : workspace.bufferedDocuments) {
             sources.add(new BufferSource(layerEnds.size(), documents));
@@ -115,19 +125,51 @@ final class WorkspacePostings implements AutoCloseable {
 
     /** Requests the pages of the layers before {@code layerIndex} that can have {@code documentHash}. */
     void requestNewerPages(int layerIndex, long documentHash, SectionReader pageReader) {
-        for (int newerIndex = 0; newerIndex < layerIndex && !exact; newerIndex++) {
-            PostingsSource source = sources.get(findSourceIndex(newerIndex, documentHash));
-            source.requestPage(source.findPageByHash(documentHash), pageReader);
+        if (exact) {
+            return;
         }
+        // Other searches add to the filters, so a later test could name a page that was not requested.
+        long absentLayers = absentLayersByHash.get(documentHash);
+        for (int newerIndex = 0; newerIndex < layerIndex; newerIndex++) {
+            DocumentPresence presence = findPresence(newerIndex);
+            if (presence != null && !presence.mayHaveDocument(documentHash)) {
+                absentLayers |= 1L << newerIndex;
+            } else {
+                PostingsSource source = sources.get(findSourceIndex(newerIndex, documentHash));
+                source.requestPage(source.findPageByHash(documentHash), pageReader);
+            }
+        }
+        absentLayersByHash.put(documentHash, absentLayers);
+    }
+
+    /** Returns the filter of a segment's documents, or null for a buffer, or if a search reads all pages anyway. */
+    private @Nullable DocumentPresence findPresence(int layerIndex) {
+        int rangeIndex = layerIndex - workspace.bufferedDocuments.size();
+        if (exact || rangeIndex < 0 || layerIndex >= Long.SIZE) {
+            return null;
+        }
+        if (presences[rangeIndex] == null) {
+            presences[rangeIndex] = workspace.ranges.get(rangeIndex).getPresence();
+        }
+        return presences[rangeIndex];
     }
 
     /** Returns the entries of one document in the layers that are newer than {@code page}, the newest first. Their pages must be available. */
     List<EntryReference> listNewerEntries(DocumentPage page, int documentIndex) {
         long documentHash = page.documents.getDocumentHash(documentIndex);
         List<EntryReference> entries = new ArrayList<>(0);
+        long absentLayers = absentLayersByHash.get(documentHash);
         for (int layerIndex = 0; layerIndex < page.layerIndex; layerIndex++) {
+            DocumentPresence presence = findPresence(layerIndex);
+            if (presence != null && (absentLayers & (1L << layerIndex)) != 0) {
+                continue;
+            }
             PostingsSource source = sources.get(findSourceIndex(layerIndex, documentHash));
-            source.getPage(source.findPageByHash(documentHash)).addEntries(documentHash, entries);
+            DocumentPage newerPage = source.getPage(source.findPageByHash(documentHash));
+            newerPage.addEntries(documentHash, entries);
+            if (presence != null) {
+                presence.addExtent(documentHash, newerPage.documents);
+            }
         }
         if (!entries.isEmpty()) {
             byte[] key = page.documents.copyKey(documentIndex);
@@ -153,6 +195,7 @@ final class WorkspacePostings implements AutoCloseable {
 
     void releasePages() {
         sources.forEach(PostingsSource::releasePages);
+        absentLayersByHash.clear();
     }
 
     @Override

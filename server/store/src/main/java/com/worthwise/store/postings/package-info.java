@@ -21,10 +21,10 @@
  *       statistics include ended chunks until a merge.
  * </ul>
  *
- * <p>Only a document's newest header decides its liveness and the filter, so a search reads no row. Readers and
- * attributes have no postings, so a filter that passes almost nothing is evaluated for every document of the workspace,
- * unless the query has few matches. After many rejections a search checks all pages in one pass. If that takes two
- * thirds of its time, the response is incomplete.
+ * <p>Only a document's newest header decides its liveness and the filter, so a search reads no row. A filter
+ * that passes under a sixteenth of a large workspace is first evaluated in the {@link AccessIndexes} of its runs, which
+ * are on the heap only. Without them, or if rejections persist, a search checks all pages in one pass. If that takes
+ * two thirds of its time, the response is incomplete.
  *
  * <h2>Maintenance</h2>
  *

@@ -80,7 +80,8 @@ record KeywordWarmUp(ReplicaHandle replica, KeywordContext context, PostingsData
 
     private static SearchKeywordsRequest createRequest(KeywordDocument document) {
         List<KeywordDocument.Chunk> chunks = document.listChunks();
-        byte[] text = chunks.isEmpty() ? new byte[0] : chunks.getFirst().textReader().get();
+        byte[] text =
+                chunks.isEmpty() ? new byte[0] : chunks.getFirst().textReader().get();
         // Decoding replaces a character that the limit cuts.
         String query = ByteString.copyFrom(text, 0, Math.min(text.length, MAX_QUERY_BYTES))
                 .toStringUtf8();

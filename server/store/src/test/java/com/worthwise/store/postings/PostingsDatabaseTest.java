@@ -167,7 +167,11 @@ class PostingsDatabaseTest {
             for (int count = 0; count < 30; count++) {
                 // The first documents have equal hashes.
                 ByteString key = createKey("large", random.nextInt(count < 3 ? 20 : 200));
-                putPage(key, "w1", random.nextInt(3) > 0 ? "rare" : "u1", pagesByKey.containsKey(key) ? pagesByKey.get(key).texts : createTexts(3));
+                putPage(
+                        key,
+                        "w1",
+                        random.nextInt(3) > 0 ? "rare" : "u1",
+                        pagesByKey.containsKey(key) ? pagesByKey.get(key).texts : createTexts(3));
             }
             for (int count = 0; count < 3; count++) {
                 assertSearchEqualsScan("large", "rare", count == 0 ? 5 : 1000, false);
@@ -192,13 +196,14 @@ class PostingsDatabaseTest {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(measureReadBytes(request) < firstBytes / 2).isEqualTo(fits);
-        assertThat(getAccessIndexBytes()).isLessThanOrEqualTo(capacityBytes);
+        assertThat(getAccessIndexBytes()).isLessThanOrEqualTo((double) capacityBytes);
     }
 
     @Test
     void longRunHasItsAccessIndexBeforeTheFirstSearchAfterARestart() {
         startNode(64_000_000, 0);
-        List<String> texts = IntStream.range(0, 30).mapToObj(index -> "w" + index).toList();
+        List<String> texts =
+                IntStream.range(0, 30).mapToObj(index -> "w" + index).toList();
         for (int index = 0; index < 9500; index++) {
             putPage(createKey("large", index), "", index == 500 ? "rare" : "u1", texts);
         }
@@ -375,6 +380,21 @@ class PostingsDatabaseTest {
         assertThat(search(createRequest("large", "u1", 10)).getCandidatesCount())
                 .isEqualTo(10);
         assertThat(context.metrics.extentReadBytes.count()).isLessThan(database.getSizeBytes() / 3.0);
+    }
+
+    @Test
+    void repeatedSearchSkipsTheNewerPagesThatLackItsDocuments() {
+        startNode(64_000_000, 0);
+        importLargeWorkspace();
+        for (int index = 9000; index < 12_000; index++) {
+            putPage(createKey("large", index), "", "u2", createTexts(5));
+        }
+        writeBuffer();
+        SearchKeywordsRequest request = createRequest("large", "u1", 30);
+
+        double firstBytes = measureReadBytes(request);
+        assertThat(measureReadBytes(request)).isLessThan(firstBytes);
+        assertSearchEqualsScan("large", "u1", 30, false);
     }
 
     @Test

@@ -112,9 +112,14 @@ public final class IndexCache {
         return codeCacheBytes - (maxTotalBytes == Long.MAX_VALUE ? used.nativeBytes : 0);
     }
 
-    /** Returns the part of {@link #getUsedNativeBytes} that the cache of extents holds for the indexes. */
-    public long getSectionBytes() {
-        return sectionBytes;
+    /**
+     * Returns the capacity of the cache of extents: the reserved document sections, and what the indexes leave of {@code codeCacheBytes}.
+     * Edits add sections without changing a reservation, so they may also grow by half into the memory that no index has taken.
+     */
+    public long computeExtentCacheBytes(long withheldBytes) {
+        long reservedBytes = sectionBytes;
+        long growthBytes = Math.min(reservedBytes / 2, capacity.nativeBytes - used.nativeBytes);
+        return reservedBytes + Math.max(0, Math.max(getSpareCodeBytes(), growthBytes) - withheldBytes);
     }
 
     /** Marks {@code sizeBytes} of a granted {@code reservation} as memory for document sections, until it changes. */

@@ -46,6 +46,21 @@ class IndexCacheTest {
         assertThat(evictedNames).containsExactly("small", "plane");
     }
 
+    @Test
+    void documentSectionsMayGrowIntoTheMemoryThatNoIndexHasTaken() {
+        IndexCache.Reservation lists = new IndexCache.Reservation(() -> {});
+        IndexCache shared = new IndexCache(
+                new IndexCache.Size(20, 100), 60, 60, Long.MAX_VALUE, new VectorMetrics(new SimpleMeterRegistry()));
+        shared.reserveMemory(lists, IndexCache.Priority.ESSENTIAL, new IndexCache.Size(1, 70));
+        shared.lendSectionBytes(lists, 20);
+        assertThat(shared.computeExtentCacheBytes(0)).isEqualTo(30);
+        assertThat(shared.computeExtentCacheBytes(15)).isEqualTo(20);
+
+        shared.reserveMemory(
+                new IndexCache.Reservation(() -> {}), IndexCache.Priority.PLANE, new IndexCache.Size(0, 26));
+        assertThat(shared.computeExtentCacheBytes(0)).isEqualTo(24);
+    }
+
     private boolean reserveMemory(String name, boolean essential, long heapBytes, long nativeBytes) {
         return cache.reserveMemory(
                 new IndexCache.Reservation(() -> evictedNames.add(name)),
