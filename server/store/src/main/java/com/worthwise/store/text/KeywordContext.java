@@ -5,6 +5,7 @@ import com.worthwise.extent.file.SectionCache;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.memory.MemoryGovernor;
+import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.store.postings.PostingsContext;
 import io.micrometer.core.instrument.Counter;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What keyword search shares among the text replicas of a node. */
 final class KeywordContext {
+    private static final int MAX_BORROWED_HEAP_DIVISOR = 16;
+
     final NodeEnvironment environment;
     final PostingsContext postings;
     final Executor backfillExecutor;
@@ -34,7 +37,7 @@ final class KeywordContext {
                 environment.getBackgroundExecutor(),
                 sharedCache == null ? createCache(environment, metrics) : sharedCache,
                 environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_POSTINGS),
-                environment.getMemoryPlan().getBytes(HeapBudget.KEYWORD_ACCESS_INDEXES),
+                computeAccessIndexBytes(environment.getMemoryPlan(), sharedCache != null),
                 metrics);
         backfillExecutor = environment.createWorkerPool(TextStoreFactory.BACKFILL_CORE_SHARE);
         searches = metrics.registerCounter("index.searches", "Searches of postings");
@@ -45,6 +48,13 @@ final class KeywordContext {
 
     long getNowMillis() {
         return environment.getClock().getMonotonicMillis();
+    }
+
+    /** {@link HeapBudget#INDEX_CACHE} can be configured far above its share, as memory that is mostly outside the heap. */
+    private static long computeAccessIndexBytes(MemoryPlan plan, boolean hasVectorStore) {
+        long unusedBytes =
+                Math.min(plan.getBytes(HeapBudget.INDEX_CACHE), plan.heapBytes() / MAX_BORROWED_HEAP_DIVISOR);
+        return plan.getBytes(HeapBudget.KEYWORD_ACCESS_INDEXES) + (hasVectorStore ? 0 : unusedBytes);
     }
 
     private static SectionCache createCache(NodeEnvironment environment, ExtentMetrics metrics) {
