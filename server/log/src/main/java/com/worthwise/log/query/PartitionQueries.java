@@ -79,6 +79,7 @@ public final class PartitionQueries {
         }
         long remainingBytes = limitResponseBytes(request.getMaxBytes());
         long scannedBytes = 0;
+        reader.getDatabase().enableReadAhead(LogTables.TEXTS);
         try (DatabaseReader.Cursor cursor = openRowCursor(reader, range.getStartKey(), range.getEndKey())) {
             for (int scannedCount = 0; cursor.advance(); scannedCount++) {
                 ByteString key = UnsafeByteOperations.unsafeWrap(cursor.getKey());

@@ -10,6 +10,9 @@ public interface DatabaseReader {
     /** Returns the values of {@code keys} in order, with null for an absent key. */
     List<byte @Nullable []> getValues(Table table, List<byte[]> keys);
 
+    /** Hints that {@link #getValue} will read most rows of a range of {@code table}, in ascending order. A snapshot may then read ahead. */
+    default void enableReadAhead(Table table) {}
+
     /** Opens a consistent view of the keys in [{@code startKey}, {@code endKey}). An empty end key is unbounded. */
     Cursor openCursor(Table table, byte[] startKey, byte[] endKey);
 

@@ -14,6 +14,7 @@ final class BlobReader implements Database.Snapshot {
     private final Database.Snapshot rows;
     private final BlobDirectory.FileSet files;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile @Nullable BlobReadAhead readAhead;
 
     BlobReader(Database.Snapshot rows, BlobDirectory.FileSet files) {
         this.rows = rows;
@@ -26,7 +27,18 @@ final class BlobReader implements Database.Snapshot {
 
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
-        return getValues(table, List.of(key)).getFirst();
+        BlobReadAhead current = readAhead;
+        return current != null && current.table.equals(table) && !closed.get()
+                ? current.getValue(key)
+                : getValues(table, List.of(key)).getFirst();
+    }
+
+    @Override
+    public void enableReadAhead(Table table) {
+        BlobReadAhead current = readAhead;
+        if (hasBlobs(table) && (current == null || !current.table.equals(table))) {
+            readAhead = new BlobReadAhead(table, rows, files);
+        }
     }
 
     @Override

@@ -15,8 +15,12 @@ import com.worthwise.storage.cache.CachingDatabase;
 import com.worthwise.storage.cache.RowMemory;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.rocks.RocksRowStore;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +70,7 @@ class BlobDatabaseTest {
 
     private final List<Table> tables = new ArrayList<>(List.of(STEPS, PAGES));
     private final AtomicInteger syncCount = new AtomicInteger();
+    private final MeterRegistry meters = new SimpleMeterRegistry();
 
     /** Collections flush at any time, so each batch stores its step, which tells what a reopened database must hold. */
     @ParameterizedTest
@@ -234,12 +239,71 @@ class BlobDatabaseTest {
                         DiskException.class, e -> assertThat(e.getKind()).isEqualTo(DiskException.Kind.CORRUPT));
     }
 
+    @Test
+    void readAheadReturnsTheSameValuesWithFewReads() {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Integer, byte[]> model = new HashMap<>();
+        try (Database database = openDatabase("db", SUSPENDED_TASKS)) {
+            for (int key = 1; key < 3000; key += 2) {
+                model.put(key, createValue(random, key % 701 == 0 ? 300_000 : random.nextInt(200)));
+                putPage(database, encodeInt(key), model.get(key));
+            }
+            database.flush();
+        }
+        try (Database database = openDatabase("db", SUSPENDED_TASKS);
+                Database.Snapshot snapshot = database.createSnapshot()) {
+            snapshot.enableReadAhead(PAGES);
+            putPage(database, encodeInt(2), new byte[1]);
+            double initialReadCount = countBlobReads();
+            for (int key = 0; key < 3010; key++) {
+                assertThat(snapshot.getValue(PAGES, encodeInt(key))).isEqualTo(model.get(key));
+            }
+            assertThat(countBlobReads() - initialReadCount).isBetween(1.0, model.size() / 10.0);
+            random.ints(100, 0, 3010)
+                    .forEach(key ->
+                            assertThat(snapshot.getValue(PAGES, encodeInt(key))).isEqualTo(model.get(key)));
+        }
+    }
+
+    @Test
+    void readAheadFailsOnlyForTheDamagedValue() throws IOException {
+        List<byte[]> values = Stream.of(1, 2, 3)
+                .map(seed -> createValue(new SplittableRandom(seed), 100))
+                .toList();
+        try (Database database = openDatabase("db", SUSPENDED_TASKS)) {
+            values.forEach(value -> putPage(database, encodeInt(values.indexOf(value)), value));
+            database.flush();
+        }
+        Map.Entry<Path, byte[]> file = new TreeMap<>(readFiles()).firstEntry();
+        int offset = new String(file.getValue(), StandardCharsets.ISO_8859_1)
+                .indexOf(new String(values.get(1), StandardCharsets.ISO_8859_1));
+        file.getValue()[offset] ^= 1;
+        Files.write(file.getKey(), file.getValue());
+
+        try (Database database = openDatabase("db", SUSPENDED_TASKS);
+                Database.Snapshot snapshot = database.createSnapshot()) {
+            snapshot.enableReadAhead(PAGES);
+            assertThat(snapshot.getValue(PAGES, encodeInt(0))).isEqualTo(values.get(0));
+            assertThatThrownBy(() -> snapshot.getValue(PAGES, encodeInt(1))).isInstanceOf(DiskException.class);
+            assertThat(snapshot.getValue(PAGES, encodeInt(2))).isEqualTo(values.get(2));
+        }
+    }
+
+    private double countBlobReads() {
+        return meters.get("worthwise.storage.reads").counters().stream()
+                .filter(counter ->
+                        String.valueOf(counter.getId().getTag("source")).endsWith("blobs"))
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
     private Database openDatabase(String path) {
         return openDatabase(path, ThreadTaskRunner.INSTANCE);
     }
 
     private Database openDatabase(String path, TaskRunner tasks) {
         LocalVolume volume = new LocalVolume(root);
+        volume.getStatistics().registerMeters(meters);
         return BlobDatabase.openDatabase(
                 new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES), path, tables, flushHook -> {
                     Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, tables, () -> {

@@ -109,6 +109,11 @@ public final class PostingsSnapshot implements Database.Snapshot {
     }
 
     @Override
+    public void enableReadAhead(Table table) {
+        rows.enableReadAhead(table);
+    }
+
+    @Override
     public Cursor openCursor(Table table, byte[] startKey, byte[] endKey) {
         return rows.openCursor(table, startKey, endKey);
     }

@@ -97,6 +97,7 @@ final class TextStore {
 
     void compareDocument(DatabaseReader snapshot, Change document, byte[] documentRow, VerificationReport report) {
         byte[] key = document.getKey().toByteArray();
+        snapshot.enableReadAhead(TEXTS);
         byte[] base = snapshot.getValue(TEXTS, key);
         byte[] delta = snapshot.getValue(TEXTS, TextDeltas.createRowKey(key));
         TextLayout stored = TextLayout.parseRow(documentRow);
