@@ -9,13 +9,15 @@ import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The exports of one partition or vector shard. At most one increment and one base run at a time. Increments continue the
- * old chain while a base is written, and the next increment after its end continues the new one.
+ * old chain while a base is written, and the next increment after its end, which includes its catch-up, continues the new one.
  */
 final class ExportStream {
     /** A chain gets a new base this many times in each retention period, which bounds how long removed content stays. */
@@ -38,6 +40,7 @@ final class ExportStream {
     private boolean closed;
     private String incrementFailure = "";
     private String baseFailure = "";
+    private boolean lastBaseFailed;
 
     /**
      * @param sequence that of the newest manifest at the start of the round
@@ -80,18 +83,18 @@ final class ExportStream {
         Replica source = sources.get(sourceIndex % sources.size());
         ObjectChain current = table.findChain(startKey);
         if (current == null) {
-            return exportBase(round, source).thenCompose(_ -> exportIncrement(round, startKey, source));
+            return exportBase(round, source, false).thenCompose(_ -> exportIncrement(round, startKey, source));
         }
         if (round.mayBeDamaged(current)
                 || Math.abs(round.startMillis() - current.getBaseMillis())
                         >= context.getSettings().retention().toMillis() / BASES_PER_RETENTION
                 || current.getTotalBytes() > 2 * current.getBaseBytes() + MAX_EXCESS_INCREMENT_BYTES) {
-            exportBase(round, source);
+            exportBase(round, source, true);
         }
         return exportIncrement(round, startKey, source);
     }
 
-    private CompletableFuture<Boolean> exportBase(Round round, Replica source) {
+    private CompletableFuture<Boolean> exportBase(Round round, Replica source, boolean replacesChain) {
         if (baseSequence != Long.MAX_VALUE) {
             return CompletableFuture.completedFuture(true);
         }
@@ -105,7 +108,10 @@ final class ExportStream {
                     } else {
                         baseSequence = Long.MAX_VALUE;
                     }
-                    baseFailure = describeFailure(source, failure);
+                    // It shows until the next base has ended, so a single failure beside a working chain is only
+                    // retried.
+                    baseFailure = lastBaseFailed || !replacesChain ? describeFailure(source, failure) : "";
+                    lastBaseFailed = failure != null;
                     return true;
                 });
     }
@@ -144,7 +150,7 @@ final class ExportStream {
                         baseSequence = Long.MAX_VALUE;
                     }
                     if (!status.hasChain()) {
-                        exportBase(round, source);
+                        exportBase(round, source, false);
                     }
                     return true;
                 });
@@ -163,8 +169,9 @@ final class ExportStream {
                 .whenComplete((_, failure) -> sourceIndex = failure == null ? sourceIndex : usedIndex + 1);
     }
 
+    /** A change of the leader is no failure, because the next round asks the new one. */
     private String describeFailure(Replica source, @Nullable Throwable failure) {
-        return failure == null
+        return failure == null || RpcException.fromFailure(failure).getStatus() == RpcStatus.NOT_LEADER
                 ? ""
                 : "the export of " + (role == Role.LOG ? "partition " : "vector replica ") + source.getReplicaId()
                         + " at " + source.getAddress() + " failed: " + Tasks.describeFailure(failure);

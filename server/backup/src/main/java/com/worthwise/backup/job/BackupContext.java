@@ -36,7 +36,9 @@ public final class BackupContext {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_CACHED_STORE_COUNT = 8;
-    private static final double WORKER_CORE_SHARE = 0.25;
+
+    /** Exports mostly wait for the disk, and the permits of {@link JobRunner} limit their number. */
+    private static final double WORKER_CORE_SHARE = 1;
 
     private final NodeContext node;
     private final BackupSettings settings;

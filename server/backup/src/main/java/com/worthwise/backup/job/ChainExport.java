@@ -9,12 +9,14 @@ import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Uploads one base or increment of a replica. No manifest refers to its objects before all of them are durable. */
 final class ChainExport {
@@ -23,35 +25,78 @@ final class ChainExport {
     private final Bucket bucket;
     private final BackupJob.Export request;
     private final LongFunction<Duration> basePacer;
+    private final Clock clock;
+    private final Duration interval;
     private final List<ObjectReference> objects;
     private long totalBytes;
     private long throughVersion;
 
-    /** {@code basePacer} returns the delay of an upload of that many bytes for a base. */
-    ChainExport(Bucket bucket, BackupJob.Export request, LongFunction<Duration> basePacer) {
+    /** When the latest reader was opened. */
+    private long openMillis;
+
+    /**
+     * @param basePacer returns the delay of an upload of that many bytes for a base
+     * @param interval the time between increments
+     */
+    ChainExport(
+            Bucket bucket, BackupJob.Export request, LongFunction<Duration> basePacer, Clock clock, Duration interval) {
         this.bucket = bucket;
         this.request = request;
         this.basePacer = basePacer;
+        this.clock = clock;
+        this.interval = interval;
         objects = new ArrayList<>(request.getPrevious().getObjectsList());
         totalBytes = request.getPrevious().getTotalBytes();
     }
 
     /** Returns the new chain without its times, or nothing if the previous one cannot be continued. */
     CompletableFuture<Optional<ObjectChain>> exportReplica(BackupReplica replica) {
+        boolean isBase = !request.hasPrevious();
         return bucket.tasks()
                 .runStep(() -> replica.prepareExport().thenApply(_ -> true))
-                .thenCompose(_ -> bucket.runOnExecutor(
-                        () -> replica.openExport(request.hasPrevious() ? request.getPrevious() : null)))
+                .thenCompose(_ -> openReader(() -> replica.openExport(isBase ? null : request.getPrevious())))
                 .thenCompose(reader -> reader.isEmpty()
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : uploadBlocks(reader.get()).thenApply(Optional::of));
+                        : uploadBlocks(reader.get(), isBase ? basePacer : _ -> Duration.ZERO)
+                                .thenCompose(chain -> isBase
+                                        ? catchUp(replica, chain, Long.MAX_VALUE)
+                                        : CompletableFuture.completedFuture(chain))
+                                .thenApply(Optional::of));
     }
 
-    private CompletableFuture<ObjectChain> uploadBlocks(BackupReplica.BlockReader reader) {
+    /**
+     * Appends the changes since the snapshot of {@code base}, until that takes one interval or no longer gets faster. The first
+     * increment of the new chain replaces one of the old chain, so it would otherwise delay the restore points by their upload.
+     */
+    private CompletableFuture<ObjectChain> catchUp(BackupReplica replica, ObjectChain base, long maxElapsedMillis) {
+        long elapsedMillis = clock.getMonotonicMillis() - openMillis;
+        if (elapsedMillis <= interval.toMillis() || elapsedMillis > maxElapsedMillis) {
+            return CompletableFuture.completedFuture(base);
+        }
+        return openReader(() -> replica.openCatchUp(base)).thenCompose(reader -> {
+            // The version of vectors does not advance during a large backlog, and all of them would be uploaded again.
+            if (reader.isEmpty() || reader.get().describeChain().getVersion() == base.getVersion()) {
+                reader.ifPresent(unused -> bucket.executor().execute(unused::close));
+                return CompletableFuture.completedFuture(base);
+            }
+            return uploadBlocks(reader.get(), _ -> Duration.ZERO)
+                    .thenCompose(chain -> catchUp(replica, chain, elapsedMillis * 9 / 10));
+        });
+    }
+
+    private CompletableFuture<Optional<BackupReplica.BlockReader>> openReader(
+            Supplier<Optional<BackupReplica.BlockReader>> opener) {
+        openMillis = clock.getMonotonicMillis();
+        return bucket.runOnExecutor(opener);
+    }
+
+    private CompletableFuture<ObjectChain> uploadBlocks(
+            BackupReplica.BlockReader reader, LongFunction<Duration> pacer) {
         return bucket.tasks()
                 .repeatStep(() -> bucket.runOnExecutor(() -> readObject(reader))
-                        .thenCompose(object ->
-                                object.isEmpty() ? CompletableFuture.completedFuture(false) : uploadObject(object)))
+                        .thenCompose(object -> object.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : uploadObject(object, pacer)))
                 .thenApply(_ -> reader.describeChain().toBuilder()
                         .addAllObjects(objects)
                         .setTotalBytes(totalBytes)
@@ -76,9 +121,9 @@ final class ChainExport {
         return object;
     }
 
-    private CompletableFuture<Boolean> uploadObject(ByteString object) {
+    private CompletableFuture<Boolean> uploadObject(ByteString object, LongFunction<Duration> pacer) {
         return bucket.tasks()
-                .waitFor(request.hasPrevious() ? Duration.ZERO : basePacer.apply(object.size()))
+                .waitFor(pacer.apply(object.size()))
                 .thenCompose(_ -> bucket.writeObject(request.getSequence(), object))
                 .thenCompose(written -> {
                     totalBytes += written.getSizeBytes();

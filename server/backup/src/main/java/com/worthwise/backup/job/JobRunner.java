@@ -117,7 +117,12 @@ public final class JobRunner {
         LongConsumer progress = byteCount -> status.setProcessedBytes(status.getProcessedBytes() + byteCount);
         return switch (request.getKindCase()) {
             case EXPORT ->
-                new ChainExport(bucket, request.getExport(), this::reserveBaseUpload)
+                new ChainExport(
+                                bucket,
+                                request.getExport(),
+                                this::reserveBaseUpload,
+                                context.getClock(),
+                                context.getSettings().interval())
                         .exportReplica(getReplica(request))
                         .thenAccept(chain -> chain.ifPresent(status::setChain));
             case LOAD -> ReadJobs.loadChain(bucket, request.getLoad(), getReplica(request), progress);

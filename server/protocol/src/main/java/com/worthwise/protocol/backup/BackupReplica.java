@@ -20,6 +20,11 @@ public interface BackupReplica {
      */
     Optional<BlockReader> openExport(@Nullable ObjectChain previous);
 
+    /** The same as {@link #openExport} for a new base, while increments continue the chain that it will replace. */
+    default Optional<BlockReader> openCatchUp(ObjectChain base) {
+        return openExport(base);
+    }
+
     /** Returns the version up to which the blocks of {@code load} are loaded already, or -1 if all are needed. */
     long prepareLoad(BackupJob.Load load);
 

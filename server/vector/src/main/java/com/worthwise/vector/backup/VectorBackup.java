@@ -116,6 +116,16 @@ public final class VectorBackup implements BackupReplica {
 
     @Override
     public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
+        return openExport(previous, previous != null);
+    }
+
+    /** The journal stays with the increments, so this scans the documents. */
+    @Override
+    public Optional<BlockReader> openCatchUp(ObjectChain base) {
+        return openExport(base, false);
+    }
+
+    private Optional<BlockReader> openExport(@Nullable ObjectChain previous, boolean usesJournal) {
         if (previous != null
                 && !(KeyRanges.containsRange(previous.getRange(), replica.getRange())
                         && previous.getModelIdentity().equals(modelIdentity))) {
@@ -129,7 +139,7 @@ public final class VectorBackup implements BackupReplica {
                 .setEmbedder(replica.getShard().getEmbedder())
                 .setVersion(Math.max(afterVersion, readEmbeddedVersion()));
         List<byte[]> journaledKeys = null;
-        if (previous != null) {
+        if (previous != null && usesJournal) {
             chain.setJournalId(environment.createRandom().nextLong(1, Long.MAX_VALUE));
             journaledKeys = journal.restartJournal(previous.getJournalId(), chain.getJournalId());
         }

@@ -147,6 +147,46 @@ class BackupSimulationTest {
     }
 
     @Test
+    void slowBasesCatchUpAndDoNotFailAfterAChangeOfLeader() {
+        BackupCluster source = new BackupCluster(
+                1,
+                "all=3",
+                bucket,
+                "backup.url",
+                URL,
+                "backup.interval",
+                "1s",
+                "backup.retention",
+                "100s",
+                "backup.max_bytes_per_second",
+                "2KiB");
+        IntStream.range(0, 12).forEach(index -> source.putPages("notes-" + index, 10));
+        source.flushBackup();
+        int paragraphId = 1000;
+        for (String name : source.cluster.listNodes("log")) {
+            source.cluster.killNode(name);
+            source.cluster.waitFor(Duration.ofSeconds(3));
+            source.cluster.startNode(name);
+            source.cluster.waitFor(Duration.ofSeconds(15));
+            for (int second = 0; second < 60; second++) {
+                source.putDocument(
+                        "notes-" + second % 12,
+                        "page-" + second % 7,
+                        Map.of("text", createText(0, 1, 2, paragraphId++)));
+                source.cluster.waitFor(Duration.ofSeconds(1));
+                assertThat(source.getStatus().detail()).isEmpty();
+            }
+        }
+        source.flushBackup();
+
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+    }
+
+    @Test
     void refusesAWrittenClusterAnotherModelAndATimeBeforeTheBackup() {
         BackupCluster source = startSource();
         assertThat(source.requireOutcome("failed", "restores", RESTORE)).contains("has been written");

@@ -1,0 +1,110 @@
+package com.worthwise.backup.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.backup.BackupReplica;
+import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.DataBlock;
+import com.worthwise.protocol.message.DataObject;
+import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.simulator.Simulation;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A base of 30 objects takes 150 s of simulated time, and an object without pacing takes up to 0.4 s. */
+class ChainExportTest {
+    private static final ByteString ROWS = ByteString.copyFrom(new byte[2 << 20]);
+    private static final int BASE_BLOCK_COUNT = 30;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNode node = simulation.startNode("node:1", Settings.DEFAULTS);
+    private final long startMillis = node.getMonotonicMillis();
+
+    @Test
+    void baseEndsWithinAnIntervalOfItsReplica() {
+        LongSupplier version = () -> BASE_BLOCK_COUNT + (node.getMonotonicMillis() - startMillis) / 2000;
+
+        ObjectChain base = exportBase(version);
+
+        assertThat(version.getAsLong()).isGreaterThan(100);
+        assertThat(base.getVersion()).isGreaterThanOrEqualTo(version.getAsLong() - 3);
+        assertThat(base.getBaseBytes() / ROWS.size()).isEqualTo(base.getVersion());
+    }
+
+    @Test
+    void baseOfAnUnchangedReplicaHasNoFurtherObjects() {
+        assertThat(exportBase(() -> BASE_BLOCK_COUNT).getTotalBytes() / ROWS.size())
+                .isEqualTo(BASE_BLOCK_COUNT);
+    }
+
+    private ObjectChain exportBase(LongSupplier version) {
+        SimulatedObjectStore store = new SimulatedObjectStore();
+        store.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofMillis(400), false));
+        Bucket bucket = new Bucket(
+                URI.create("s3://bucket"),
+                store.createClient(node),
+                new Tasks(node.getTimer(), node.createRandom()),
+                node.getWorkerExecutor(),
+                node.getMeterRegistry().counter("uploaded"));
+        ChainExport export = new ChainExport(
+                bucket, BackupJob.Export.getDefaultInstance(), _ -> Duration.ofSeconds(5), node, Duration.ofSeconds(5));
+        CompletableFuture<Optional<ObjectChain>> chain = export.exportReplica(new Replica(version));
+        simulation.runUntil("the base", Duration.ofHours(1), chain::isDone);
+        return chain.join().orElseThrow();
+    }
+
+    /** Has one block for each version. */
+    private record Replica(LongSupplier version) implements BackupReplica {
+        @Override
+        public CompletableFuture<?> prepareExport() {
+            return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
+        public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
+            long endVersion = version.getAsLong();
+            return Optional.of(new BlockReader() {
+                private long afterVersion = previous == null ? 0 : previous.getVersion();
+
+                @Override
+                public @Nullable DataBlock readBlock() {
+                    return afterVersion == endVersion
+                            ? null
+                            : DataBlock.newBuilder()
+                                    .setThroughVersion(++afterVersion)
+                                    .setRows(ROWS)
+                                    .build();
+                }
+
+                @Override
+                public ObjectChain describeChain() {
+                    return ObjectChain.newBuilder().setVersion(endVersion).build();
+                }
+
+                @Override
+                public void close() {}
+            });
+        }
+
+        @Override
+        public long prepareLoad(BackupJob.Load load) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<?> loadBlocks(BackupJob.Load load, DataObject blocks) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
