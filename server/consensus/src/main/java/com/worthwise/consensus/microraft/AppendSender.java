@@ -118,6 +118,7 @@ final class AppendSender {
         if (!commitOnly) {
             sent.flowSequence = request.getFlowSequence();
             sent.readSequence = readBarrier.getSequence();
+            contacts.recordAppendRequest(follower.getAddress());
         }
         if (!entries.isEmpty()) {
             sent.dueMillis = nowMillis + context.host().computeFollowerLingerMillis();

@@ -188,7 +188,7 @@ public final class RaftEngine {
 
     /** Handles a message that {@link PeerLinks} has accepted. */
     public void handleEnvelope(RaftEnvelope envelope) {
-        contacts.recordMessage();
+        contacts.recordMessage(envelope.getSender().getAddress());
         runTask(() -> {
             switch (envelope.getBodyCase()) {
                 case APPEND_SUCCESS -> replication.handleSuccess(envelope);

@@ -28,12 +28,19 @@ public final class PeerContacts {
     /** After this long without progress on the event loop, keepalives stop and another replica takes over. */
     private static final long MAX_LOOP_STALL_MILLIS = 5000;
 
+    /** A follower's keepalives do not count for the quorum once append requests were repeated for this long without any reply. */
+    private static final long MAX_UNANSWERED_MILLIS = MAX_LOOP_STALL_MILLIS;
+
+    /** When the first and the latest append request were sent since a follower's last Raft message. */
+    private record UnansweredRequests(long firstMillis, long latestMillis) {}
+
     private final ReplicaContext context;
     private final long timeoutMillis;
     private final AtomicLong leaderContactMillis = new AtomicLong();
     private final Map<String, Long> followerContactMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> followerCommitIndexes = new ConcurrentHashMap<>();
     private final Map<String, DiskStatus> diskStatusesByAddress = new ConcurrentHashMap<>();
+    private final Map<String, UnansweredRequests> unansweredByAddress = new ConcurrentHashMap<>();
     private volatile @Nullable Role role;
     private volatile long replicatedIndex;
     private volatile long loopProgressMillis;
@@ -56,6 +63,7 @@ public final class PeerContacts {
                 && (previous == null || previous.term() != newRole.term() || !previous.leader())) {
             followerContactMillis.clear();
             followerCommitIndexes.clear();
+            unansweredByAddress.clear();
             newRole.membership().getVotersList().forEach(voter -> recordFollowerContact(voter.getAddress()));
         }
         role = newRole;
@@ -137,8 +145,25 @@ public final class PeerContacts {
         return diskStatuses;
     }
 
-    public void recordMessage() {
+    public void recordMessage(String senderAddress) {
         lastMessageMillis = context.getNowMillis();
+        unansweredByAddress.remove(senderAddress);
+    }
+
+    /** Records an append request that the follower at {@code address} must answer. */
+    public void recordAppendRequest(String address) {
+        long nowMillis = context.getNowMillis();
+        // A follower that is down, or whose disk is blocked, has a reason not to answer.
+        boolean excused = !isFollowerResponsive(address) || isImpaired(address);
+        unansweredByAddress.compute(
+                address,
+                (_, earlier) -> new UnansweredRequests(earlier == null || excused ? nowMillis : earlier.firstMillis(), nowMillis));
+    }
+
+    /** Returns true if the keepalives of {@code address} pass, while the Raft messages to or from it are lost. */
+    private boolean areMessagesLost(String address) {
+        UnansweredRequests requests = unansweredByAddress.get(address);
+        return requests != null && requests.latestMillis() - requests.firstMillis() >= MAX_UNANSWERED_MILLIS;
     }
 
     /** Returns when any peer last sent a Raft message, such as a request for a vote. */
@@ -179,7 +204,7 @@ public final class PeerContacts {
         int heardCount = 0;
         for (Member voter : current.membership().getVotersList()) {
             if (voter.equals(context.self())
-                    || isFollowerHeardWithin(voter.getAddress(), QUORUM_TIMEOUT_FACTOR * timeoutMillis)) {
+                    || (isFollowerHeardWithin(voter.getAddress(), QUORUM_TIMEOUT_FACTOR * timeoutMillis) && !areMessagesLost(voter.getAddress()))) {
                 heardCount++;
             }
         }

@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own calls succeed, while no call reaches it, as with a certificate that its peers reject. */
 final class UnreachableNodeTest {
@@ -54,7 +53,6 @@ final class UnreachableNodeTest {
     }
 
     @Test
-    @ExpectedToFail("a leader that receives everything except Raft's messages keeps its leadership")
     void leaderWithoutRaftMessagesIsReplaced() {
         dropRaftMessagesTo(getStatus().shards().getFirst().leader());
 
