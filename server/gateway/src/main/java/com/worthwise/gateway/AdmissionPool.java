@@ -7,6 +7,7 @@ import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.runtime.memory.FairPool;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,11 @@ final class AdmissionPool {
 
     boolean isLightWorkspace(String workspaceId) {
         return requests.isLightTenant(workspaceId);
+    }
+
+    /** Returns true if {@code workspaceId} is light in all of {@code pools} together. */
+    static boolean isLightWorkspace(List<AdmissionPool> pools, String workspaceId) {
+        return FairPool.isLightTenant(pools.stream().map(pool -> pool.requests).toList(), workspaceId);
     }
 
     private void completeIfDrained() {

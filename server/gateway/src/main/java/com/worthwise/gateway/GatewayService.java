@@ -293,14 +293,17 @@ public final class GatewayService implements RoleService, HttpHandler {
         }
         Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(
                 permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
-        if (!floodGate.hasQueues()) {
-            return handler.get();
-        }
         if (route.getKind() == RequestKind.BATCH) {
             // Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
             BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
         }
-        return floodGate.runRequest(route.createFlow(permit.getWorkspaceId()), handler, routes.getBodyExecutor());
+        FloodGate.Flow flow = route.createFlow(permit.getWorkspaceId());
+        floodGate.recordArrival(
+                flow,
+                request.getBody().length,
+                permit.getWorkspaceRequestCount(),
+                route.pool().getRequestCount());
+        return floodGate.runRequest(flow, handler, routes.getBodyExecutor());
     }
 
     private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {

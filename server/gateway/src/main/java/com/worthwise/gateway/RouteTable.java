@@ -114,7 +114,8 @@ final class RouteTable {
     boolean isSheddable(Route route, String workspaceId) {
         return (route.pool().equals(putPool) || route.pool().equals(readPool))
                 && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT
-                && !route.pool().isLightWorkspace(workspaceId);
+                && !route.pool().isLightWorkspace(workspaceId)
+                && !AdmissionPool.isLightWorkspace(List.of(putPool, updatePool, readPool), workspaceId);
     }
 
     ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {

@@ -10,7 +10,8 @@
  *
  * <p>A follower campaigns after the timeout, or at once when the connection closes. Voters start 30 ms apart, with a
  * pre-vote, and the retry delay doubles with each term that elects nobody. A leader steps down after three timeouts
- * without a majority.
+ * without a majority. A follower does not count for it after 5 s of repeated append requests without any reply, unless
+ * its node is impaired.
  *
  * <p>A node is impaired while its disk is blocked, the controller reports a fault, or it is cut off. If the other
  * voters have a majority that is not impaired, its leaders transfer the leadership and send no keepalives. Its

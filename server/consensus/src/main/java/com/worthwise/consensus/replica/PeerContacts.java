@@ -157,7 +157,8 @@ public final class PeerContacts {
         boolean excused = !isFollowerResponsive(address) || isImpaired(address);
         unansweredByAddress.compute(
                 address,
-                (_, earlier) -> new UnansweredRequests(earlier == null || excused ? nowMillis : earlier.firstMillis(), nowMillis));
+                (_, earlier) -> new UnansweredRequests(
+                        earlier == null || excused ? nowMillis : earlier.firstMillis(), nowMillis));
     }
 
     /** Returns true if the keepalives of {@code address} pass, while the Raft messages to or from it are lost. */
@@ -204,7 +205,8 @@ public final class PeerContacts {
         int heardCount = 0;
         for (Member voter : current.membership().getVotersList()) {
             if (voter.equals(context.self())
-                    || (isFollowerHeardWithin(voter.getAddress(), QUORUM_TIMEOUT_FACTOR * timeoutMillis) && !areMessagesLost(voter.getAddress()))) {
+                    || (isFollowerHeardWithin(voter.getAddress(), QUORUM_TIMEOUT_FACTOR * timeoutMillis)
+                            && !areMessagesLost(voter.getAddress()))) {
                 heardCount++;
             }
         }

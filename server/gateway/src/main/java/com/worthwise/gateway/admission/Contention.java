@@ -11,9 +11,10 @@ import java.util.stream.Stream;
  *
  * @param costShare the suspects' highest share of a node's measured cost, among the nodes where it is at least a third and this
  *     suspect is a part of it; 0 if there is no such node
- * @param counts the other workspaces' searches and other requests, on such nodes if they had any
+ * @param othersActive true if some node has measured a cost of another workspace
+ * @param counts the other workspaces' searches and other requests, on such nodes and on all nodes
  */
-record Contention(double costShare, List<LatencyCounts> counts) {
+record Contention(double costShare, boolean othersActive, List<LatencyCounts> counts) {
     private static final double MIN_TOTAL_SHARE = 1.0 / 3;
     private static final double MIN_OWN_SHARE = 1.0 / 32;
 
@@ -22,6 +23,19 @@ record Contention(double costShare, List<LatencyCounts> counts) {
 
     boolean isDominant() {
         return costShare > 0;
+    }
+
+    /** Returns true if over a quarter of the other workspaces' requests of one kind are slow. */
+    boolean areOthersSlow() {
+        return counts.stream().anyMatch(kindCounts -> 4 * kindCounts.getSlowCount() > kindCounts.getRequestCount());
+    }
+
+    /** Returns the highest share of late requests among the kinds. */
+    double computeLateShare() {
+        return counts.stream()
+                .mapToDouble(kindCounts -> (double) kindCounts.getLateCount() / kindCounts.getRequestCount())
+                .max()
+                .orElse(0);
     }
 
     /** Returns true if the workspace at {@code index} of the request costs some node about as much as the most costly one does any. */
@@ -45,12 +59,10 @@ record Contention(double costShare, List<LatencyCounts> counts) {
                         .mapToDouble(report -> computeShare(report, suspectIndexes))
                         .max()
                         .orElse(0),
+                reports.stream().anyMatch(report -> report.getTotalBusyNanos() > report.getBusyNanos(index)),
                 Stream.<Function<ContentionReport, LatencyCounts>>of(
                                 ContentionReport::getSearches, ContentionReport::getOtherRequests)
-                        .map(getCounts -> {
-                            LatencyCounts counts = sumCounts(dominated, getCounts);
-                            return counts.getRequestCount() > 0 ? counts : sumCounts(reports, getCounts);
-                        })
+                        .flatMap(getCounts -> Stream.of(sumCounts(dominated, getCounts), sumCounts(reports, getCounts)))
                         .filter(counts -> counts.getRequestCount() > 0)
                         .toList());
     }

@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class FloodGate {
     private static final Logger LOGGER = LoggerFactory.getLogger(FloodGate.class);
     private static final int MIN_IN_FLIGHT_COUNT = 8;
+    private static final int MAX_ONSET_COUNT = 64;
+
     private static final int MAX_QUEUE_COUNT = 64;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
@@ -65,15 +67,29 @@ public final class FloodGate {
                 .register(context.environment().getMeterRegistry());
     }
 
-    public boolean hasQueues() {
-        return !queuesByFlow.isEmpty();
-    }
-
     /** Throws the refusal that {@link #runRequest} would give, so that the request's body need not be stored. */
     public void requireCapacity(Flow flow) {
         FloodQueue queue = queuesByFlow.get(flow);
         if (queue != null && queue.isFull()) {
             throw FloodQueue.createRefusal();
+        }
+    }
+
+    /**
+     * Begins a {@link FloodOnset} if the flow has twice as many requests in flight as the others together. A flow that is that far ahead
+     * only beyond {@link #MAX_ONSET_COUNT} is probably a regular one that waits for a failed node.
+     *
+     * @param inFlightCount the requests that the workspace has in the admission pool
+     * @param poolCount those of all workspaces
+     */
+    public void recordArrival(Flow flow, int bodyBytes, long inFlightCount, long poolCount) {
+        long weightedCount = inFlightCount * (bodyBytes >= flow.kind().largeBodyBytes ? MIN_IN_FLIGHT_COUNT / 2 : 1);
+        if (weightedCount >= MIN_IN_FLIGHT_COUNT && weightedCount >= 2 * (poolCount - inFlightCount)) {
+            if (queuesByFlow.containsKey(flow)) {
+                trackFlow(flow, null);
+            } else if (inFlightCount <= MAX_ONSET_COUNT) {
+                trackFlow(flow, new FloodOnset(flow.kind(), (double) inFlightCount));
+            }
         }
     }
 
@@ -110,7 +126,7 @@ public final class FloodGate {
         boolean refused = isOverload(failure);
         if ((refused || durationNanos > flow.kind().queueingNanos)
                 && inFlightCount.getAsLong() >= MIN_IN_FLIGHT_COUNT) {
-            trackFlow(flow);
+            trackFlow(flow, null);
         }
         if (refused || (documentRequest && failure == null)) {
             monitor.recordRequest(flow.workspaceId(), durationNanos, refused);
@@ -121,7 +137,7 @@ public final class FloodGate {
     public void recordEarlyRefusal(Flow flow) {
         FloodQueue queue = queuesByFlow.get(flow);
         if (queue != null) {
-            queue.recordRefusal();
+            queue.recordEarlyRefusal();
         }
     }
 
@@ -129,7 +145,7 @@ public final class FloodGate {
         return failure != null && ApiException.findRefusalCode(failure) == ErrorCode.OVERLOADED;
     }
 
-    private void trackFlow(Flow flow) {
+    private void trackFlow(Flow flow, @Nullable FloodOnset onset) {
         FloodQueue queue = queuesByFlow.get(flow);
         if (queue != null) {
             queue.recordQueueing();
@@ -137,7 +153,7 @@ public final class FloodGate {
         }
         synchronized (this) {
             if (queuesByFlow.size() < MAX_QUEUE_COUNT) {
-                queuesByFlow.putIfAbsent(flow, new FloodQueue(flow.kind(), clock, timer));
+                queuesByFlow.putIfAbsent(flow, new FloodQueue(flow.kind(), onset, clock, timer));
             }
             if (!polling) {
                 polling = true;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the requests of one kind and one suspect within their {@link FloodWindow}, in order. Thread-safe. */
 final class FloodQueue {
@@ -32,6 +33,7 @@ final class FloodQueue {
 
     // These describe the current period.
     private boolean queueing = true;
+    private int arrivedCount;
     private int servedCount;
     private int refusedCount;
     private int downstreamRefusedCount;
@@ -40,9 +42,9 @@ final class FloodQueue {
 
     private record Waiter(long enqueuedNanos, CompletableFuture<Boolean> admission) {}
 
-    FloodQueue(RequestKind kind, Clock clock, EventLoop timer) {
+    FloodQueue(RequestKind kind, @Nullable FloodOnset onset, Clock clock, EventLoop timer) {
         this.kind = kind;
-        window = new FloodWindow(kind);
+        window = new FloodWindow(kind, onset);
         this.clock = clock;
         this.timer = timer;
     }
@@ -55,6 +57,7 @@ final class FloodQueue {
 
     /** Returns a future that fails with a refusal, or else the caller must call {@link #finishRequest}. */
     synchronized CompletableFuture<Boolean> startRequest() {
+        arrivedCount++;
         if (waiters.isEmpty() && tryStart()) {
             return CompletableFuture.completedFuture(true);
         }
@@ -72,12 +75,18 @@ final class FloodQueue {
 
     /** Returns true if a further request would wait too long. */
     synchronized boolean isFull() {
-        return !waiters.isEmpty()
+        return window.isLimited()
+                && !waiters.isEmpty()
                 && (waiters.size() + 1) * meanDurationNanos / window.getSize() > (double) kind.maxWaitNanos;
     }
 
-    /** Counts a request that was refused for overload, here or elsewhere. */
-    synchronized void recordRefusal() {
+    /** Counts a request that was refused before {@link #startRequest}. */
+    synchronized void recordEarlyRefusal() {
+        arrivedCount++;
+        recordRefusal();
+    }
+
+    private void recordRefusal() {
         queueing = true;
         refusedCount++;
     }
@@ -114,6 +123,7 @@ final class FloodQueue {
                     new FloodWindow.Demand(
                             queueing,
                             waited,
+                            arrivedCount,
                             servedCount,
                             refusedCount,
                             downstreamRefusedCount,
@@ -123,6 +133,7 @@ final class FloodQueue {
             queueing = !waiters.isEmpty();
             waited = queueing;
             downstreamRefusedCount = 0;
+            arrivedCount = 0;
             servedCount = 0;
             refusedCount = 0;
             peakRunningCount = runningCount;
@@ -151,7 +162,7 @@ final class FloodQueue {
         synchronized (this) {
             long minEnqueuedNanos = clock.getMonotonicNanos() - 2 * kind.maxWaitNanos;
             while (!waiters.isEmpty()) {
-                if (waiters.getFirst().enqueuedNanos() - minEnqueuedNanos < 0) {
+                if (window.isLimited() && waiters.getFirst().enqueuedNanos() - minEnqueuedNanos < 0) {
                     recordRefusal();
                     expired.add(waiters.removeFirst());
                 } else if (tryStart()) {

@@ -2,6 +2,7 @@ package com.worthwise.gateway.admission;
 
 import com.worthwise.protocol.message.LatencyCounts;
 import com.worthwise.routing.tenant.ContentionMonitor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how many requests of one kind and one suspect may run at a gateway. Not thread-safe.
@@ -27,6 +28,9 @@ final class FloodWindow {
     /** A workspace that demands less of every node is a part of the regular load, and cannot have caused an overload alone. */
     private static final double MIN_DEMAND_RATIO = 2;
 
+    /** A flow with fewer completions in a period can be waiting for an election. */
+    private static final int MIN_SURGE_SERVED_COUNT = 4;
+
     private static final double SLOW_FACTOR = 0.75;
     private static final double FAST_FACTOR = 1.01;
     private static final double UNCONTENDED_FACTOR = 1.5;
@@ -39,6 +43,7 @@ final class FloodWindow {
     private static final double HISTORY_WEIGHT = 0.8;
 
     private final RequestKind kind;
+    private @Nullable FloodOnset onset;
     private FloodProbe probe;
     private double size = Double.POSITIVE_INFINITY;
     private int queueingPeriodCount;
@@ -60,22 +65,30 @@ final class FloodWindow {
     record Demand(
             boolean queueing,
             boolean waited,
+            int arrivedCount,
             int servedCount,
             int refusedCount,
             int downstreamRefusedCount,
             int peakRunningCount,
-            double meanDurationNanos) {}
+            double meanDurationNanos) {
+        /** Returns true if requests are served about as fast as they arrive. */
+        boolean isKeepingUp() {
+            return 2 * arrivedCount <= 3 * servedCount;
+        }
+    }
 
-    FloodWindow(RequestKind kind) {
+    FloodWindow(RequestKind kind, @Nullable FloodOnset onset) {
+        this.onset = onset;
         this.kind = kind;
         probe = new FloodProbe(kind);
     }
 
     /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
     double getSize() {
-        return size;
+        return onset == null ? size : onset.getSize();
     }
 
+    /** Returns true if requests may be refused. During a {@link FloodOnset} they only wait. */
     boolean isLimited() {
         return Double.isFinite(size);
     }
@@ -95,13 +108,42 @@ final class FloodWindow {
                     ? fastPeriodCount + 1
                     : 0;
         }
+        probe.recordRates(recentServedCount + recentRefusedCount, recentServedCount, contention);
         boolean flooding = recentRefusedCount > Math.max(MIN_FLOOD_REFUSED_COUNT, 2 * recentServedCount);
+        if (onset != null) {
+            FloodOnset.Verdict verdict = onset.recordPeriod(demand, contention);
+            size = switch (verdict) {
+                case UNDECIDED, HARMLESS -> Double.POSITIVE_INFINITY;
+                case OVERLOAD -> onset.getSize();
+                case FLOOD -> MIN_FLOOD_SIZE;
+            };
+            onset = verdict == FloodOnset.Verdict.UNDECIDED ? onset : null;
+            return;
+        }
         if (!isLimited()) {
             size = computeInitialSize(demand, contention, flooding);
+            if (!isLimited() && isSurging(demand, contention)) {
+                onset = new FloodOnset(
+                        kind,
+                        Math.max(
+                                1,
+                                demand.servedCount()
+                                        * (double) kind.queueingNanos
+                                        / (double) ContentionMonitor.PERIOD.toNanos()));
+            }
         }
         if (isLimited()) {
             adaptSize(demand, contention, flooding);
         }
+    }
+
+    /** Returns true if a flow that already costs a node twice as much as the others falls behind its arrivals, and they are slow. */
+    private boolean isSurging(Demand demand, Contention contention) {
+        return demand.servedCount() >= MIN_SURGE_SERVED_COUNT
+                && demand.arrivedCount() > 2 * demand.servedCount()
+                && demand.meanDurationNanos() > (double) kind.queueingNanos
+                && contention.costShare() >= MIN_DEMAND_RATIO * (1 - contention.costShare())
+                && contention.areOthersSlow();
     }
 
     private double computeInitialSize(Demand demand, Contention contention, boolean flooding) {
@@ -139,10 +181,12 @@ final class FloodWindow {
 
     private void adaptSize(Demand demand, Contention contention, boolean flooding) {
         // A window that the requests do not fill must not grow, or it would take long to become effective again.
-        double maxSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
+        double fillableSize = 2.0 * Math.max(1, demand.peakRunningCount()) + 1;
+        // Nor may it outgrow the completions, which show its effect.
+        double maxSize = Math.min(fillableSize, Math.max(1, size) + demand.servedCount());
         boolean drained = demand.peakRunningCount() <= 2 * size + 1;
         if (probe.isRunning()) {
-            size = Math.min(maxSize, probe.computeNextSize(size, demand));
+            size = Math.min(fillableSize, probe.computeNextSize(size, demand));
         } else {
             size = Math.clamp(
                     Math.min(size, maxSize) * computeFactor(contention, flooding),
@@ -151,10 +195,9 @@ final class FloodWindow {
             probe.recordPeriod(
                     drained && demand.refusedCount() > 0 && areOthersDelayed(contention),
                     size,
-                    recentServedCount + recentRefusedCount,
                     demand.meanDurationNanos());
         }
-        periodsWithoutWaitCount = demand.waited() ? 0 : periodsWithoutWaitCount + 1;
+        periodsWithoutWaitCount = demand.waited() || demand.refusedCount() > 0 ? 0 : periodsWithoutWaitCount + 1;
         if (periodsWithoutOthersCount >= 2 * IDLE_PERIOD_COUNT
                 || periodsWithoutWaitCount >= (probe.isRunning() ? MIN_QUEUEING_PERIOD_COUNT : IDLE_PERIOD_COUNT)) {
             size = Double.POSITIVE_INFINITY;
@@ -177,7 +220,8 @@ final class FloodWindow {
             return UNCONTENDED_FACTOR;
         }
         if (!contention.isDominant()) {
-            return Math.pow(FAST_FACTOR, NOMINAL_REQUEST_COUNT);
+            // The stores' work for earlier writes is not measured, and can be what delays the others.
+            return areOthersDelayed(contention) ? 1 : Math.pow(FAST_FACTOR, NOMINAL_REQUEST_COUNT);
         }
         return contention.counts().stream()
                 .mapToDouble(counts -> computeDelayFactor(counts, flooding))

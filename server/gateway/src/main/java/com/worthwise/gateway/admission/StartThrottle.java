@@ -24,7 +24,6 @@ public final class StartThrottle {
     private static final int MIN_WINDOW_COUNT = 48;
     private static final long WINDOW_MILLIS = 500;
     private static final int RATE_WINDOW_FACTOR = 4;
-    private static final int LIGHT_WORKSPACE_DIVISOR = 4;
 
     /** One burst, or a failover, fills the window for fewer checks. */
     private static final int MIN_FULL_CHECK_COUNT = 3;
@@ -64,8 +63,7 @@ public final class StartThrottle {
         }
         long count = sumPools(FairPool::getUsedAmount);
         long heavyCount = sumPools(FairPool::getWeightedMeanAmount);
-        boolean light = LIGHT_WORKSPACE_DIVISOR * Math.max(1, sumPools(pool -> pool.getTenantAmount(workspaceId)))
-                <= heavyCount;
+        boolean light = FairPool.isLightTenant(pools, workspaceId);
         boolean refused = light ? count - heavyCount >= limit * 3 / 2 : count >= limit;
         if (refused) {
             refusedRecently = true;

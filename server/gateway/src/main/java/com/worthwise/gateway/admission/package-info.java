@@ -44,7 +44,10 @@
  *       follows its acknowledgment, so the window reacts to it late.
  *   <li>While a flow has 8 requests in flight that are slow or refused, its gateway polls all nodes four times a
  *       second.
- *   <li>A {@link FloodWindow} engages if, for a second, the flow demands twice as much of some node as all other
+ *   <li>A flow that reaches 8 requests in flight, or 2 large ones, and twice as many as the others in its admission pool,
+ *       is bounded at once by a {@link FloodOnset}. So is a dominant one that falls behind its arrivals. Its excess waits for up to
+ *       3 s without refusals, and then it is released or gets a window.
+ *   <li>A {@link FloodWindow} also engages if, for a second, the flow demands twice as much of some node as all other
  *       workspaces together, while those are active. Either two thirds of the flow must be refused, or it has 64
  *       requests and 750 ms of work running and the others are late. A search is late 50 ms after its embedding, and a
  *       document request after 250 ms.

@@ -1,6 +1,7 @@
 package com.worthwise.runtime.memory;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,17 @@ public final class FairPool {
         Account account = accountsByTenant.get(tenant);
         long amount = Math.max(1, account == null ? 0 : account.amount);
         return usedAmount > 0 && LIGHT_TENANT_DIVISOR * amount <= squareSum / (double) usedAmount;
+    }
+
+    /** The same for the sums over {@code pools}, so that a flood in one of them makes the tenants of the others light. */
+    public static boolean isLightTenant(List<FairPool> pools, Object tenant) {
+        long amount = 0;
+        long heavyAmount = 0;
+        for (FairPool pool : pools) {
+            amount += pool.getTenantAmount(tenant);
+            heavyAmount += pool.getWeightedMeanAmount();
+        }
+        return LIGHT_TENANT_DIVISOR * Math.max(1, amount) <= heavyAmount;
     }
 
     private void changeAmount(Account account, long delta) {

@@ -83,6 +83,31 @@ class FloodSimulationTest {
         assertThat(computePercentile(selectReplies(traffic.flood(), 429), 90)).isLessThan(100);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"search", "put", "patch", "delete", "batch"})
+    void floodStartsLittleWorkBeforeItIsThrottled(String kind) {
+        long usualMillis = computePercentile(sendTraffic(kind, 0, true, 6).others(), 99);
+        Traffic firstSeconds = sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 2);
+        Traffic laterSeconds = sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 5);
+
+        assertThat(computePercentile(firstSeconds.others(), 99)).isLessThan(MAX_QUEUE_NANOS / 2_000_000);
+        assertThat(computePercentile(laterSeconds.others(), 99))
+                .isLessThanOrEqualTo(usualMillis + 2 * 1000 / CAPACITY_PER_SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"search", "put", "patch"})
+    void singleBurstIsNotRefused(String kind) {
+        sendTraffic(kind, 0, true, 6);
+        List<TimedReply> burst = new ArrayList<>();
+        for (int index = 0; index < CAPACITY_PER_SECOND; index++) {
+            recordReply(startFloodRequest(kind), burst);
+        }
+        sendTraffic(kind, 0, true, 4);
+
+        assertThat(burst).hasSize(CAPACITY_PER_SECOND).allMatch(reply -> reply.status() == 200);
+    }
+
     @Test
     void floodAtANewSaturatedGatewayGetsNoWriteOfAnotherWorkspaceRefused() {
         api.simulation.setCpuUtilization(1);
