@@ -1,5 +1,6 @@
 /** The backup that was written during the faults is intact, and a workspace restored from it has the same records. */
 import { isDeepStrictEqual } from "node:util";
+import type { LocalCluster } from "../run/cluster.js";
 import type { ProbeClient } from "./probe-client.js";
 
 async function runOperation(client: ProbeClient, path: string, body: object): Promise<void> {
@@ -10,6 +11,15 @@ async function runOperation(client: ProbeClient, path: string, body: object): Pr
 async function readRecords(client: ProbeClient, workspaceId: string): Promise<Map<string, object>> {
   const records = await client.readPages<{ document_id: string }>(`workspaces/${workspaceId}/records`, "records", 1000);
   return new Map(records.map((record) => [record.document_id, record]));
+}
+
+/** Replaces `cluster` by one that is restored from its backup. The checks of the later requests then apply to that one. */
+export async function restoreCluster(client: ProbeClient, cluster: LocalCluster, from: string): Promise<void> {
+  await runOperation(client, "backup/flushes", {});
+  client.recorder.logFault("lose every node, and restore a new cluster");
+  await cluster.replaceWithNewCluster();
+  await runOperation(client, "restores", { from, take_over: true });
+  await cluster.waitUntilHealthy();
 }
 
 /** Restores each of `workspaceIds` beside its original, and returns the IDs of the copies. */

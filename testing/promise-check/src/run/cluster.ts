@@ -1,6 +1,7 @@
 /** Controls a local cluster through `bin/worthwise`, `cluster.json` and signals. */
 import { execFile, execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
+import { rename } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -63,6 +64,7 @@ export async function runWorthwise(words: string[], input = "", gid?: number): P
 
 export class LocalCluster extends ClusterApi {
   private readonly pausedPids = new Set<number>();
+  private startOptions: string[] = [];
 
   /** With `usesGroupIds`, `startNode` gives each node its own group ID, by which a firewall identifies its sockets. */
   constructor(
@@ -87,7 +89,16 @@ export class LocalCluster extends ClusterApi {
   async start(nodes: string, settings: string[], zoneCount?: number): Promise<void> {
     const options = settings.flatMap((setting) => ["--set", setting]);
     if (zoneCount) options.push("--zones", `${zoneCount}`);
-    await this.runCommand("start", "--base-port", `${await findBasePort()}`, "--nodes", nodes, ...options);
+    this.startOptions = ["--base-port", `${await findBasePort()}`, "--nodes", nodes, ...options];
+    await this.runCommand("start", ...this.startOptions);
+  }
+
+  /** Kills every node, and starts a new cluster with the same ports and settings, no data and another secret. */
+  async replaceWithNewCluster(): Promise<void> {
+    await Promise.all(this.listNodes().map((node) => this.killNode(node)));
+    await this.runCommand("stop");
+    await rename(this.dataDirectory, `${this.dataDirectory}.lost`);
+    await this.runCommand("start", ...this.startOptions);
   }
 
   /** Synchronous, so that a signal handler can call it. */

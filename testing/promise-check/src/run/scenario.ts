@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { CheckName } from "../checks/index.js";
 import { History } from "../history.js";
 import { startCertificateReload } from "../probes/certificate-reload.js";
+import { restoreCluster } from "../probes/continuous-backup.js";
 import { CORPUS_WORKSPACE_ID } from "../probes/corpus.js";
 import { type ProbeOptions, Probes } from "../probes/index.js";
 import { ModelChangeProbe, SECOND_EMBEDDER } from "../probes/model-change.js";
@@ -37,6 +38,7 @@ export interface ScenarioOptions extends ProbeOptions {
   zoneCount?: number;
   cutsNetwork: boolean;
   changesModel: boolean;
+  restoresCluster: boolean;
   tlsDirectory?: string;
   /** Duration of the load on a cluster whose faults are external. */
   durationMs: number;
@@ -52,7 +54,7 @@ export interface ScenarioOptions extends ProbeOptions {
 
 export class Scenario {
   private readonly recorder: Recorder;
-  private readonly client: Client;
+  private client: Client;
   private readonly generator: Generator;
   private readonly probeClient: ProbeClient;
   private readonly probes: Probes;
@@ -88,6 +90,11 @@ export class Scenario {
     });
     this.recorder.logFault("the load has ended");
     await this.cluster.waitUntilHealthy();
+    if (this.cluster instanceof LocalCluster && this.options.restoresCluster && this.options.backupUrl) {
+      await restoreCluster(this.probeClient, this.cluster, this.options.backupUrl);
+      // The new cluster has another administrator key.
+      this.client = this.createClient(0);
+    }
     await this.probes.runFinalProbes(this.workspaceIds);
     this.recorder.phase = "final";
     await this.readFinalState();
