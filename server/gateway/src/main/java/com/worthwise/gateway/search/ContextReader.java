@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A context is text of the hit's version. If the text store has replaced that version meanwhile, it returns its newer row,
  * which it has checked against the readers and the filter, and all hits of the document move to that row. A hit whose chunk
- * or title has changed is removed, and the search replaces it like any outdated candidate.
+ * is gone, or that matched only through a replaced title, is removed, and the search replaces it like any outdated candidate.
  */
 final class ContextReader {
     private static final int MAX_CONTEXT_BYTES = 32 << 20;
@@ -48,6 +49,7 @@ final class ContextReader {
 
     private final ShardPlan plan;
     private final SearchQuery query;
+    private final Predicate<Hit> matchesSearch;
     private final long deadlineMillis;
 
     // Guarded by this object, because the shards answer concurrently.
@@ -57,9 +59,10 @@ final class ContextReader {
     /** The hits of one document. They can have different versions after an earlier call has moved some of them. */
     private record Document(ByteString key, List<Hit> hits) {}
 
-    ContextReader(ShardPlan plan, SearchQuery query, long deadlineMillis) {
+    ContextReader(ShardPlan plan, SearchQuery query, Predicate<Hit> matchesSearch, long deadlineMillis) {
         this.plan = plan;
         this.query = query;
+        this.matchesSearch = matchesSearch;
         this.deadlineMillis = deadlineMillis;
     }
 
@@ -208,7 +211,7 @@ final class ContextReader {
         }
     }
 
-    private static @Nullable Hit attachContext(Hit hit, GetContextsResponse.Document document, ChunkContext context) {
+    private @Nullable Hit attachContext(Hit hit, GetContextsResponse.Document document, ChunkContext context) {
         if (context.getText().isEmpty()) {
             return null;
         }
@@ -219,6 +222,8 @@ final class ContextReader {
         int chunkIndex = chunks.findChunk(ChunkHash.fromBytes(hit.candidate().getChunkHash()));
         Hit moved = new Hit(hit.candidate(), document.getNewerRow(), chunks, chunkIndex, hit.text(), context);
         // Keywords and phrases can have matched the title.
-        return moved.parseHeader().getTitleBytes().equals(hit.parseHeader().getTitleBytes()) ? moved : null;
+        boolean sameTitle =
+                moved.parseHeader().getTitleBytes().equals(hit.parseHeader().getTitleBytes());
+        return sameTitle || matchesSearch.test(moved) ? moved : null;
     }
 }

@@ -62,6 +62,10 @@ final class FusedRanking implements Ranking {
     private static final class Source {
         final ShardRanking ranking;
         final Set<ChunkKey> takenChunks = new HashSet<>();
+
+        /** Outlasts {@link #skipDocuments}, because a hit is tested again if its title changes before its context is read. */
+        final Set<ChunkKey> acceptedChunks = new HashSet<>();
+
         final float weight;
         /** The lowest score of the first round. */
         float cutoffScore = Float.NaN;
@@ -153,13 +157,16 @@ final class FusedRanking implements Ranking {
     @Override
     public boolean acceptsHit(Hit hit) {
         ChunkKey chunk = ChunkKey.fromCandidate(hit.candidate());
-        boolean accepted = sources.stream()
-                .anyMatch(source -> source.takenChunks.contains(chunk) && source.ranking.acceptsHit(hit));
-        if (!accepted) {
-            // The other source can still return the chunk in a later round.
-            fusedChunks.remove(chunk);
+        for (Source source : sources) {
+            if ((source.takenChunks.contains(chunk) || source.acceptedChunks.contains(chunk))
+                    && source.ranking.acceptsHit(hit)) {
+                source.acceptedChunks.add(chunk);
+                return true;
+            }
         }
-        return accepted;
+        // The other source can still return the chunk in a later round.
+        fusedChunks.remove(chunk);
+        return false;
     }
 
     @Override

@@ -43,7 +43,9 @@ final class SearchExecution {
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
         join = new CandidateJoin(plan, query.buildFilter(), query.getMemory(), query.getTimer(), deadlineMillis);
-        contextReader = query.countContextChunks() == 0 ? null : new ContextReader(plan, query, deadlineMillis);
+        contextReader = query.countContextChunks() == 0
+                ? null
+                : new ContextReader(plan, query, hit -> hasPhrases(hit) && ranking.acceptsHit(hit), deadlineMillis);
         hitList = new HitList(query.getMaxHitsPerDocument());
     }
 
@@ -115,8 +117,7 @@ final class SearchExecution {
         Runnable task = () -> {
             int acceptedCount = 0;
             for (Hit hit : hits) {
-                Phrases phrases = query.getPhrases();
-                if (phrases != null && !phrases.matchesChunk(hit.parseHeader().getTitle(), hit.text())) {
+                if (!hasPhrases(hit)) {
                     continue;
                 }
                 if (ranking.acceptsHit(hit)) {
@@ -133,6 +134,11 @@ final class SearchExecution {
         boolean inline = query.getMode() == SearchMode.VECTOR || hits.size() <= SearchApi.MAX_INLINE_HIT_COUNT;
         return CompletableFuture.runAsync(
                 task, inline ? Runnable::run : context.environment().getWorkerExecutor());
+    }
+
+    private boolean hasPhrases(Hit hit) {
+        Phrases phrases = query.getPhrases();
+        return phrases == null || phrases.matchesChunk(hit.parseHeader().getTitle(), hit.text());
     }
 
     private boolean hasOutdatedShard() {

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A context is a substring of the text at the hit's version, whatever happens during the search. */
 class ContextSimulationTest {
@@ -65,6 +67,37 @@ class ContextSimulationTest {
         checkContexts(reply, 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'top_k': 1, 'mode': 'vector'",
+                "'top_k': 1, 'mode': 'keyword'",
+                "'top_k': 1, 'mode': 'hybrid'",
+                "'top_k': 5, 'mode': 'hybrid', 'max_hits_per_document': 1",
+                "'top_k': 1, 'mode': 'keyword', 'phrases': ['topic2']"
+            })
+    void unchangedChunkSurvivesANewTitleDuringTheSearch(String options) {
+        workspace.putText("page", PAGE);
+        Reply reply = searchAround(
+                SEARCH.replace("'top_k': 1", options),
+                () -> workspace.putDocument("page", Map.of("title", "Renamed", "text", "Added.\n\n" + PAGE)));
+
+        assertThat(reply.listHitValues("title")).containsExactly("Renamed");
+        assertThat(reply.body().at("/hits/0/text").asText()).contains("topic2");
+        checkContexts(reply, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'query': 'falcon'", "'query': 'topic2', 'phrases': ['falcon']"})
+    void hitOnATitleThatIsReplacedDuringTheSearchIsRemoved(String options) {
+        workspace.putDocument("page", Map.of("title", "Falcon", "text", PAGE));
+        Reply reply = searchAround(
+                SEARCH.replace("'query': 'topic2'", "'mode': 'keyword', " + options),
+                () -> workspace.putDocument("page", Map.of("title", "Renamed", "text", "Added.\n\n" + PAGE)));
+
+        assertThat(reply.listHitValues("document_id")).isEmpty();
+    }
+
     @Test
     void editThatAlsoRestrictsTheReadersIsNotRevealed() {
         Reply reply = searchAround(() -> workspace.putDocument(
@@ -115,10 +148,14 @@ class ContextSimulationTest {
                 .requireProblem(413, "too_large", "context_chunks");
     }
 
-    /** Runs {@code change} after the search has joined its hit, and before the text store reads the context. */
     private Reply searchAround(Runnable change) {
         workspace.putText("page", PAGE);
         workspace.putText("other", "topic2 and other words");
+        return searchAround(SEARCH, change);
+    }
+
+    /** Runs {@code change} after the search has joined its hit, and before the text store reads the context. */
+    private Reply searchAround(String request, Runnable change) {
         api.waitUntilSettled();
         List<Runnable> heldReads = new ArrayList<>();
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
@@ -128,7 +165,7 @@ class ContextSimulationTest {
                 deliver.accept(message.payload());
             }
         });
-        CompletableFuture<Reply> search = workspace.startSearch(SEARCH);
+        CompletableFuture<Reply> search = workspace.startSearch(request);
         api.simulation.runFor(Duration.ofMillis(200));
         assertThat(heldReads).isNotEmpty();
         change.run();
