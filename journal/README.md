@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What an import may replace](what-an-import-may-replace.md)
 - [Command line and import](command-line.md)
 - [The Kafka Connect sink](kafka-sink.md)
+- [Following the manual from the package](following-the-manual.md)
 - [Erasure](erasure.md)
 - [Every place that deletes or truncates stored state](deletion-audit.md)
 

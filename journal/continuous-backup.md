@@ -44,6 +44,16 @@ The export is one stream, so the ratio should rise with the cluster's cores, whi
 Partitions that share a chain each replicated all of it. The leader now selects its own rows first. That gained nothing measurable (six nodes: 266 s of CPU before and 272 s after, one run each).
 It stays, because the replicated bytes otherwise grow with the ratio of the partition counts.
 
+## A base under heavy load
+
+Nine machines with 31.5 million chunks, 21,000 edits/s and `backup.retention=2m` wrote bases all the time. The lag grew to 580 s, and the state stayed `failing` after a transfer of leadership. These fixes ran in the simulator, not at that size:
+
+| Cause, by reading | Fix |
+|---|---|
+| The first increment after a base covered minutes of changes, and the old chain got none meanwhile | The base's job appends those itself, until a pass takes one interval. Separate jobs would queue behind other bases and never get short. Vectors scan for this, because the old chain needs the journal |
+| Four increments and two bases shared two threads, which wait for the disk | A thread for each core. An export still reads one row at a time |
+| A failed base showed until the next one had ended | A change of leader is no failure, and a single failed base beside a working chain is only retried |
+
 ## Drills
 
 `benchmarks/backup-drill DIRECTORY STEP…` measured these on four cores of a busy AMD EPYC machine, with nodes of 1 GiB, the fake embedder and SeaweedFS 4.18. Nothing above 500,000 chunks has been run.
