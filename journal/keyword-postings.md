@@ -42,3 +42,21 @@ The statistics round of a workspace that spans shards has since stopped scanning
 At first every cut-over waited for the target's postings. A text split into parts of 1.9 million chunks then took over 150 s instead
 of 25. It now waits only where the source has keyword searches. Copying the source's index and deleting the other range would
 be faster still, and was not built.
+
+## An independent check of the access indexes
+
+The check covered 29b3bca7 (access indexes) and bef381cc (skipped newer pages) on real processes, with `keyword.write_buffer_size=2MiB` so that a workspace has many runs.
+One client kept a model of every document, and patched readers, attributes and titles, edited and deleted. Others searched with `min_version` in the modes `keyword` and `hybrid`, with rare
+principals, ranges, prefixes, `exists`, `$not` and `$or`. A hit had to be permitted in the model, and a response with fewer than `top_k` hits had to have every keyword match. Documents written
+during a search were exempt, and scores were not compared.
+
+| Nodes | Documents | Later writes | Events | Searches | With fewer than `top_k` hits | Wrong or `partial` |
+|---|---|---|---|---|---|---|
+| 1 | 240,000 | 75,600 | Two kills, a text split, an erasure | 1,481 | 742 | 0 |
+| 3 | 70,000, 7% with several chunks | 124,400 | The same, and minutes of disk stalls | 14,151 | 9,978 | 0 |
+
+The gauge of the indexes reached 8.7 and 5.1 MB, and `verify` found no difference.
+
+Reading the code found one defect, which cost time but gave no wrong hit. A build that a search had requested, and that exceeded the capacity, was never repeated while its segment existed, even
+after the other indexes were gone. In `PostingsDatabaseTest`, each such search kept reading 1.5 MB. A search now repeats the build once an eighth of the capacity has been released.
+Repeating it after every release was rejected without a measurement: each merge releases an index, and an index that never fits would be built in vain each time.

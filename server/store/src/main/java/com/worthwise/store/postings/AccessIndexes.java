@@ -16,12 +16,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A search with a selective filter requests them. A run that such a search could not read in time gets its index ahead of any, within
  * half of the capacity. Builds run one at a time in the background, and one that exceeds the capacity is abandoned.
+ * A search repeats it once other indexes have released enough memory.
  */
 final class AccessIndexes {
     /** A search reads fewer pages in about a millisecond. */
     private static final int MIN_PAGE_COUNT = 32;
 
     private static final int MIN_EAGER_PAGE_COUNT = 1024;
+
+    /** An abandoned build is repeated after the release of the capacity divided by this. */
+    private static final int RETRY_CAPACITY_DIVISOR = 8;
 
     private final SegmentContext context;
     private final long capacityBytes;
@@ -33,6 +37,9 @@ final class AccessIndexes {
     private static final class Entry {
         volatile @Nullable AccessIndex index;
         volatile boolean requestedBySearch;
+
+        /** A search repeats its build if {@link AccessIndexes#usedBytes} is below this. It is 0 while that build is queued. */
+        volatile long retryThresholdBytes;
     }
 
     /** A {@link RunLocation} is for one thread, so the build finds its own. */
@@ -71,8 +78,10 @@ final class AccessIndexes {
             var _ = run.file().released.thenRun(() -> removeEntry(key));
         }
         // The eager build can have been abandoned at its lower limit.
-        if (isNew || (bySearch && !entry.requestedBySearch && entry.index == null)) {
+        boolean mayFit = !entry.requestedBySearch || usedBytes.get() < entry.retryThresholdBytes;
+        if (isNew || (bySearch && mayFit && entry.index == null)) {
             entry.requestedBySearch = bySearch;
+            entry.retryThresholdBytes = 0;
             run.file().addReference();
             builds.add(new Build(run.segment, run.startIndex, entry));
             if (builds.size() == 1) {
@@ -98,6 +107,7 @@ final class AccessIndexes {
     private void runBuild(Build build) {
         try {
             Entry entry = build.entry;
+            long startUsedBytes = usedBytes.get();
             AccessIndex index = entry.index != null
                     ? null
                     : AccessIndex.buildIndex(
@@ -109,6 +119,8 @@ final class AccessIndexes {
             if (index != null) {
                 usedBytes.addAndGet(index.estimateHeapBytes());
                 entry.index = index;
+            } else {
+                entry.retryThresholdBytes = startUsedBytes - capacityBytes / RETRY_CAPACITY_DIVISOR;
             }
         } catch (DiskException e) {
             // The search, merge or scrub that needs these pages reports the failure to the replica.

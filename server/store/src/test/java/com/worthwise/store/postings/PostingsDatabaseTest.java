@@ -200,6 +200,38 @@ class PostingsDatabaseTest {
     }
 
     @Test
+    void accessIndexThatDidNotFitIsBuiltAfterAnotherReplicaReleasesItsIndex() {
+        accessIndexBytes = 140_000;
+        startNode(8_000_000, 0);
+        PostingsDatabase otherDatabase = database;
+        importLargeWorkspace();
+        SearchKeywordsRequest request = createRequest("large", "nobody", 10);
+        search(request);
+        simulation.runFor(Duration.ofSeconds(1));
+        double otherIndexBytes = getAccessIndexBytes();
+        assertThat(otherIndexBytes).isGreaterThan(accessIndexBytes / 2.0);
+
+        pagesByKey.clear();
+        database = PostingsDatabase.openDatabase(context, FORMAT, "second", TABLES);
+        importLargeWorkspace();
+        search(request);
+        simulation.runFor(Duration.ofSeconds(1));
+        double unindexedBytes = measureReadBytes(request);
+        double startBytes = context.metrics.extentReadBytes.count();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(context.metrics.extentReadBytes.count())
+                .as("bytes read after a search, while the capacity is still in use")
+                .isEqualTo(startBytes);
+        assertThat(getAccessIndexBytes()).isEqualTo(otherIndexBytes);
+
+        otherDatabase.close();
+        search(request);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(measureReadBytes(request)).isLessThan(unindexedBytes / 2);
+    }
+
+    @Test
     void longRunHasItsAccessIndexBeforeTheFirstSearchAfterARestart() {
         startNode(64_000_000, 0);
         List<String> texts =
