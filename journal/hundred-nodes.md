@@ -67,3 +67,35 @@ It failed, with 21% errors and no wrong answer. Three quarters of the machines w
 | The compiler still took 28% of the CPU in the second minute of traffic | None. Each small node pays for its own compilation |
 
 Small machines are a poor fit for another reason: nothing batches, because a pair of nodes exchanges 2.5 writes a second.
+
+## Frames for an edit
+
+The target is at most 1.5 times the frames of nine nodes. **It is missed: 2.3 times at the same rate for a node, and 4.3 times at the same total rate.**
+
+These are from the simulator at `caa3276e`, which runs the real nodes at the real rates in virtual time: all roles, three zones, a busy CPU and so rounds of 40 ms, 20 equally busy workspaces for a node, and 0.24 searches for an edit.
+Writes that one gateway sends to one node at the same instant count as one request and one response, as the real transport combines them. Each is one run of 240 to 1,000 virtual ms. The clusters formed, and no request failed.
+
+| Nodes | Edits/s | Frames | Writes | Forwarded searches and version checks | Raft entries | Keepalives and link probes | The rest |
+|---|---|---|---|---|---|---|---|
+| 9 | 25,000 | 0.98 | 0.14 | 0.66 | 0.04 | 0.02 | 0.12 |
+| 100 | 277,778 | 2.27 | 1.17 | 0.75 | 0.04 | 0.03 | 0.28 |
+| 100 | 25,000 | 4.25 | 1.88 | 0.78 | 0.43 | 0.57 | 0.59 |
+| 9 | 2,250 | 3.19 | 1.07 | 0.63 | 0.42 | 0.28 | 0.79 |
+
+At 250 edits/s for a node, 100 nodes take 1.33 times the frames of nine, because neither batches much. At the peak's rate for a node, the writes alone decide. A gateway with `w` writes in a round on `n` nodes
+sends `2 (n - 1) (1 - e^(-w/n)) / w` frames for each, which is 0.14 and 1.20 here. That never exceeds 2, so the cost of width is bounded. The rest of the 100 nodes still includes gateways that had not yet learned every shard table.
+
+| Option | Why it was not built |
+|---|---|
+| Relay writes through one node of each of 10 cells | About 0.35 frames for a write (calculated), which would meet the target. But every page crosses the network twice, an ack waits for two rounds, and a relay's failure gives unknown outcomes to writes whose leader is healthy |
+| Rounds that grow with the cluster | The same frames need rounds of about 0.5 s, twice the limit of an ack |
+| Clients send a workspace's writes to its leader | No frame at all, but clients and load balancers would need the routing table |
+
+## One hundred processes with all roles, on six cores
+
+`cluster start --nodes all=100 --zones 3`, with heaps of 128 MiB, the first compiler tier only, `raft.leader_timeout=5s` and `cluster.failure_timeout=30s`. **It formed, but it did not carry traffic, so it gave no counts.**
+
+The idle nodes alone saturated the cores, and took 19 GB. With a seventeenth of a core, the controller's leader answered heartbeats too late, so we gave the three seeds one core of their own.
+`cluster start` gave up after 382 s. After 11 minutes all 1,800 replicas served, with 17 to 19 on each node. A load then ran at 26 chunks a second, and was stopped.
+
+Starved nodes kept switching their links to relays and back, which adds messages when there is no CPU for them. Whether that can sustain an overload on real machines was not examined.

@@ -58,3 +58,11 @@ some of its workspaces to the other replica, which copies nothing.
   250,000 chunks, and prefer replicas that are outside their group.
 
 After the nodes double, about 80% of the vector replicas are in a whole group in the planner's model. Regrouping stops when each role is within 10%.
+
+## A node that returns during its repair
+
+On nine machines, a node returned with an empty disk 10 s into its repair. The vector copies finished, but three slower text copies were aborted because their old replicas were catching up. Balancing then separated
+more, and six of 18 text shards stayed apart from their vectors for 15 minutes. Three exchanges would have rejoined them, but each costs 20 minutes of the optimization budget.
+
+A repair of text or metadata now continues if its vectors are leaving that node, and their exchanges are outside the budget. We first also removed the tolerance of 10%. The load model then
+started copies at the peak after an ordinary import, so the tolerance stays. Both changes are checked in the planner's tests only.
