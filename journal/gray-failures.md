@@ -58,3 +58,9 @@ power loss. `bench --faults` ran three nodes, the embedder and the generator on 
 
 A log of the slow calls in the last run showed timeouts at the paused node in the first second. The rest were calls to running nodes, which were slow before the fault too.
 The nodes took 2.6 to 2.9 of the cores at that rate, and the returning one catches up on the same cores. Nothing was changed for it, and separate machines were not measured.
+
+## A leader without inbound Raft messages
+
+Keepalives kept such a leader in office, although nothing committed. A follower now stops counting for the leader's majority once append requests were repeated for 5 s without any message from it.
+An idle group sends no such requests, and an impaired follower is excused, so blocked disks cause no elections. Stepping down is always safe.
+A flag in the follower's keepalive would decide sooner, but needs a new message field for a fault that only the simulator has caused.

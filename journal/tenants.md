@@ -60,3 +60,36 @@ That build engaged at 500 ms of work in flight, and the present one at 1 s. The 
 | The chunk quota | The gateway adds it to the put, and the log's leader compares it with the workspace's row | A cached count at the gateway is not exact |
 | The largest workspaces | Candidates that writes keep current after one scan | An index by size would add a row to every write |
 | Usage | Sums for 1,024 workspaces, pruned to the highest of each measure | A count-min sketch has no names |
+
+## False throttling
+
+**Problem.** On nine machines at 25,000 edits/s, the large workspace (8% of the traffic, a third of its nodes' cost) was throttled in the cold warm-up, and 78% of its
+requests got 429 for 3 minutes. One machine had 50% CPU steal, so the others stayed late. After the cut of a zone the same happened for up to 365 s.
+The gate's own refusals made the flow count as a flood, and a flood yields to the slightest delay.
+
+| Change | Reason |
+|---|---|
+| A flow is limited only if its cost, scaled by its refusals, is twice that of all others on some node | A third of a node's cost is ordinary skew |
+| `FloodProbe` enlarges the window while the others stay late | It is the only evidence that the flow is not the cause |
+
+The first probe doubled the window in every period, and failed only if the mean duration had doubled and requests were still refused. A real flood escaped through it,
+because the mean trails the window by a full queue, and the refusals end first. A step now waits for a full window of completions, and shrinks as the duration rises.
+
+Not built: an estimate of the demand in cores. The stores' work for writes is not measured, and busy time includes steal and cold code.
+
+## The first seconds of a flood
+
+**Problem.** The gate needed a slow completion, four periods of polls and 750 ms of backlog, which took 2 to 12 s on real processes. `FloodOnset` now bounds a flow from its
+eighth request in flight, or its second large one, and lets the excess wait.
+
+RESULTS
+
+A trace of the window on real processes showed four faults that the simulator did not:
+
+- The bound doubled from 2 to 160 while almost nothing completed, because the others were not late yet. Growth is now limited by completions.
+- A flow whose requests were all refused for memory never waited for its window, and so was released.
+- Its measured share fell to nothing while the stores worked off its writes, so its window grew. It now stays while the others are delayed.
+- A flood of searches got the others' puts shed from the network threads, because a workspace was light only within one admission pool.
+
+**The first second is still not protected.** The others' latency reaches the gateway 0.5 to 0.75 s late, and a write is acknowledged before the stores apply it: a window of 2 to 13 admitted about 1,000 patches in 4 s.
+Pacing patches to the stores, as `BulkWindow` does with puts, was not tried.
