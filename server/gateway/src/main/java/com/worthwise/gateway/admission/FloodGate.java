@@ -7,6 +7,8 @@ import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.ContentionRequest;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.ContentionMonitor;
+import com.worthwise.protocol.message.UsageMeasure;
+import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -43,6 +45,7 @@ public final class FloodGate {
     private final Clock clock;
     private final EventLoop timer;
     private final NodeBroadcast broadcast;
+    private final WorkspaceMeter meter;
     private final ContentionMonitor monitor;
     private final Map<Flow, FloodQueue> queuesByFlow =
             new ConcurrentSkipListMap<>(Comparator.comparing(Flow::workspaceId).thenComparing(Flow::kind));
@@ -56,7 +59,8 @@ public final class FloodGate {
         clock = context.environment().getClock();
         timer = context.environment().getTimer();
         this.broadcast = broadcast;
-        monitor = context.meter().getContention();
+        meter = context.meter();
+        monitor = meter.getContention();
         Gauge.builder(
                         "worthwise.gateway.throttled.flows",
                         () -> queuesByFlow.values().stream()
@@ -153,13 +157,22 @@ public final class FloodGate {
         }
         synchronized (this) {
             if (queuesByFlow.size() < MAX_QUEUE_COUNT) {
-                queuesByFlow.putIfAbsent(flow, new FloodQueue(flow.kind(), onset, clock, timer));
+                queuesByFlow.putIfAbsent(flow, new FloodQueue(flow.kind(), onset, findRegularRate(flow), clock, timer));
             }
             if (!polling) {
                 polling = true;
                 timer.execute(this::pollNodes);
             }
         }
+    }
+
+    /** Returns the requests per second that this gateway has recently served for {@code flow}. Batches are not counted as such. */
+    private double findRegularRate(Flow flow) {
+        return switch (flow.kind()) {
+            case READ -> meter.findPeakRate(flow.workspaceId(), UsageMeasure.SEARCHES);
+            case PUT, UPDATE -> meter.findPeakRate(flow.workspaceId(), UsageMeasure.WRITES);
+            case BATCH -> 0;
+        };
     }
 
     private void applyReports(List<Flow> flows, List<String> workspaceIds, List<ContentionReport> reports) {

@@ -8,7 +8,8 @@ import com.worthwise.routing.tenant.ContentionMonitor;
  * <p>A slow node or a cold start delays them whatever the window is. So a probe enlarges the window in steps until it no longer binds.
  * It fails if the flow is still behind its arrivals when its own duration rises, or the share of the others' requests that are late.
  * A probe of a real flood delays the others, so it waits longer after a failure, and while the flow offers three times as much as
- * it was ever served. A flow that halves its rate is probed soon.
+ * it was ever served. A flow that halves its rate is probed soon. So is one that keeps its regular rate, even if the
+ * others are fast, because it was throttled for a failover or a stall.
  */
 final class FloodProbe {
     private static final int PERIODS_PER_SECOND = (int) (1000 / ContentionMonitor.PERIOD.toMillis());
@@ -17,11 +18,19 @@ final class FloodProbe {
     private static final int MAX_DELAY_PERIOD_COUNT = 30 * PERIODS_PER_SECOND;
     private static final int BACKOFF_FACTOR = 4;
     private static final double FLOOD_OFFERED_RATIO = 3;
+    private static final double REGULAR_OFFERED_RATIO = 1.5;
+
+    /** The requests of a flow that fails this many probes far below its offered rate have become more costly. */
+    private static final int MAX_FLOOD_LIKE_FAILURE_COUNT = 2;
+
     private static final double MIN_GROWTH_FACTOR = 1.1;
     private static final double MAX_LATE_SHARE_INCREASE = 0.3;
     private static final double LATE_SHARE_WEIGHT = 0.3;
 
     private final RequestKind kind;
+    private final double regularCount;
+    private int floodLikeFailureCount;
+    private boolean regular;
     private int delayPeriodCount = MIN_DELAY_PERIOD_COUNT;
     private int ineffectivePeriodCount;
     private double peakOfferedCount;
@@ -37,8 +46,15 @@ final class FloodProbe {
     private double initialLateShare;
     private int stepServedCount;
 
-    FloodProbe(RequestKind kind) {
+    /** {@code regularCount} is the flow's earlier served rate, in the unit of {@link #recordRates}. */
+    FloodProbe(RequestKind kind, double regularCount) {
+        this.regularCount = regularCount;
         this.kind = kind;
+    }
+
+    /** Returns true if the flow offers about what it was served before, so that it has probably not caused the overload. */
+    boolean isRegular() {
+        return regular;
     }
 
     boolean isRunning() {
@@ -53,6 +69,7 @@ final class FloodProbe {
         peakServedCount = Math.max(peakServedCount, servedCount);
         peakOfferedCount = Math.max(peakOfferedCount, offeredCount);
         floodLike = offeredCount > FLOOD_OFFERED_RATIO * peakServedCount;
+        regular = offeredCount <= REGULAR_OFFERED_RATIO * regularCount && floodLikeFailureCount < MAX_FLOOD_LIKE_FAILURE_COUNT;
         subsided = offeredCount < peakOfferedCount / 2;
     }
 
@@ -60,7 +77,7 @@ final class FloodProbe {
     void recordPeriod(boolean ineffective, double size, double meanDurationNanos) {
         ineffectivePeriodCount = Math.max(0, ineffectivePeriodCount + (ineffective ? 1 : -1));
         int requiredCount = Math.max(delayPeriodCount, floodLike ? FLOOD_DELAY_PERIOD_COUNT : 0);
-        if (ineffectivePeriodCount >= (subsided ? MIN_DELAY_PERIOD_COUNT : requiredCount)) {
+        if (ineffectivePeriodCount >= (subsided || regular ? MIN_DELAY_PERIOD_COUNT : requiredCount)) {
             running = true;
             initialSize = size;
             initialDurationNanos = meanDurationNanos;
@@ -78,7 +95,7 @@ final class FloodProbe {
         double excessNanos = demand.meanDurationNanos() - initialDurationNanos;
         double maxExcessNanos = Math.max(initialDurationNanos / 2, (double) kind.queueingNanos);
         boolean saturated = excessNanos > maxExcessNanos
-                || lateShare > initialLateShare + MAX_LATE_SHARE_INCREASE
+                || (!regular && lateShare > initialLateShare + MAX_LATE_SHARE_INCREASE)
                 || demand.downstreamRefusedCount() > demand.servedCount();
         if (!saturated) {
             // The duration shows the effect of a step only after a full window has completed.
@@ -94,6 +111,7 @@ final class FloodProbe {
             return size;
         }
         running = false;
+        floodLikeFailureCount += floodLike ? 1 : 0;
         peakOfferedCount = 0;
         ineffectivePeriodCount = 0;
         delayPeriodCount = Math.min(MAX_DELAY_PERIOD_COUNT, BACKOFF_FACTOR * delayPeriodCount);

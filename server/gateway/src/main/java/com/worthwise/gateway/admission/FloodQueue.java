@@ -42,9 +42,9 @@ final class FloodQueue {
 
     private record Waiter(long enqueuedNanos, CompletableFuture<Boolean> admission) {}
 
-    FloodQueue(RequestKind kind, @Nullable FloodOnset onset, Clock clock, EventLoop timer) {
+    FloodQueue(RequestKind kind, @Nullable FloodOnset onset, double regularRate, Clock clock, EventLoop timer) {
         this.kind = kind;
-        window = new FloodWindow(kind, onset);
+        window = new FloodWindow(kind, onset, regularRate);
         this.clock = clock;
         this.timer = timer;
     }

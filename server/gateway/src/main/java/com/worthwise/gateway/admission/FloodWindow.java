@@ -43,6 +43,10 @@ final class FloodWindow {
     private static final double HISTORY_WEIGHT = 0.8;
 
     private final RequestKind kind;
+
+    /** The regular rate in the unit of {@link #recentServedCount}. */
+    private final double regularCount;
+
     private @Nullable FloodOnset onset;
     private FloodProbe probe;
     private double size = Double.POSITIVE_INFINITY;
@@ -77,10 +81,12 @@ final class FloodWindow {
         }
     }
 
-    FloodWindow(RequestKind kind, @Nullable FloodOnset onset) {
+    /** {@code regularRate} is the flow's served requests per second before it began to queue. */
+    FloodWindow(RequestKind kind, @Nullable FloodOnset onset, double regularRate) {
+        regularCount = regularRate * (double) ContentionMonitor.PERIOD.toMillis() / 1000 / (1 - HISTORY_WEIGHT);
         this.onset = onset;
         this.kind = kind;
-        probe = new FloodProbe(kind);
+        probe = new FloodProbe(kind, regularCount);
     }
 
     /** Returns the number of requests that may run. Below 1, it is the share of the time in which one may. */
@@ -193,7 +199,7 @@ final class FloodWindow {
                     flooding ? MIN_FLOOD_SIZE : Math.min(size, 1),
                     maxSize);
             probe.recordPeriod(
-                    drained && demand.refusedCount() > 0 && areOthersDelayed(contention),
+                    drained && demand.refusedCount() > 0 && (probe.isRegular() || areOthersDelayed(contention)),
                     size,
                     demand.meanDurationNanos());
         }
@@ -204,7 +210,7 @@ final class FloodWindow {
             queueingPeriodCount = 0;
             lateCount = 0;
             periodsWithoutWaitCount = 0;
-            probe = new FloodProbe(kind);
+            probe = new FloodProbe(kind, regularCount);
         }
     }
 

@@ -99,6 +99,16 @@ public final class WorkspaceMeter {
         return WorkspaceRankings.rankValues(ratesById, TenantMethods.MAX_RANKING_SIZE);
     }
 
+    /** Returns the highest mean per second of {@code workspaceId} in a slice of the last minute. */
+    public synchronized double findPeakRate(String workspaceId, UsageMeasure measure) {
+        advanceTime();
+        return (double) slicesByNumber.values().stream()
+                        .mapToLong(slice -> slice.getSum(workspaceId, measure))
+                        .max()
+                        .orElse(0)
+                / SECONDS_PER_SLICE;
+    }
+
     /** Adds the busy times of this second and the previous one to {@code report}. */
     private synchronized ContentionReport addRecentCosts(ContentionReport.Builder report, List<String> workspaceIds) {
         advanceTime();
