@@ -71,6 +71,7 @@ The gate's own refusals made the flow count as a flood, and a flood yields to th
 |---|---|
 | A flow is limited only if its cost, scaled by its refusals, is twice that of all others on some node | A third of a node's cost is ordinary skew |
 | `FloodProbe` enlarges the window while the others stay late | It is the only evidence that the flow is not the cause |
+| A flow at its regular rate of the last minute is limited only after 4 s, and probed every 2 s | On three real nodes, a workspace with 80% of the traffic lost 89% of its puts for 21 s after a node's return, and was throttled for an fsync of 1.2 s |
 
 The first probe doubled the window in every period, and failed only if the mean duration had doubled and requests were still refused. A real flood escaped through it,
 because the mean trails the window by a full queue, and the refusals end first. A step now waits for a full window of completions, and shrinks as the duration rises.
@@ -82,7 +83,18 @@ Not built: an estimate of the demand in cores. The stores' work for writes is no
 **Problem.** The gate needed a slow completion, four periods of polls and 750 ms of backlog, which took 2 to 12 s on real processes. `FloodOnset` now bounds a flow from its
 eighth request in flight, or its second large one, and lets the excess wait.
 
-RESULTS
+Three nodes with one core each at a load average of 90 to 160, where the others' search p99 was 65 to 120 ms without a flood. Each cell is one run, of the first 18 s of the flood.
+The script shares the fourth core with the embedder. "After" lacks the rule for regular flows.
+
+| Flood, per second | Others' search p99 in ms: before, after | Seconds until every search was under 300 ms | Others' 429s |
+|---|---|---|---|
+| 1,500 hybrid searches | 2,996; 545 | 13; 5 | 107; 0 |
+| 400 searches with `top_k` 1,000 | 241; **1,056** | 0; **5** | 0; 0 |
+| 200 puts of 100 KB | 794; 482 | over 17; 7 | 0; 0 |
+| 1,500 patches with 1,000 readers | 1,592; 1,106 | over 17; 6 | 90; 0, and 13 `partial` |
+| 8,000 deletes, mostly of missing pages | 666; 506 in an earlier build | 6; 8 | 0; 2 |
+
+The first flood of a run meets cold code: the hybrid searches before, and `top_k` after, which had 174 ms as the second flood of an earlier build.
 
 A trace of the window on real processes showed four faults that the simulator did not:
 

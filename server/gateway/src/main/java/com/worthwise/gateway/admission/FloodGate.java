@@ -5,9 +5,9 @@ import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.ContentionRequest;
+import com.worthwise.protocol.message.UsageMeasure;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.ContentionMonitor;
-import com.worthwise.protocol.message.UsageMeasure;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
@@ -90,9 +90,10 @@ public final class FloodGate {
         long weightedCount = inFlightCount * (bodyBytes >= flow.kind().largeBodyBytes ? MIN_IN_FLIGHT_COUNT / 2 : 1);
         if (weightedCount >= MIN_IN_FLIGHT_COUNT && weightedCount >= 2 * (poolCount - inFlightCount)) {
             if (queuesByFlow.containsKey(flow)) {
-                trackFlow(flow, null);
+                trackFlow(flow, null, false);
             } else if (inFlightCount <= MAX_ONSET_COUNT) {
-                trackFlow(flow, new FloodOnset(flow.kind(), (double) inFlightCount));
+                trackFlow(
+                        flow, new FloodOnset(flow.kind(), (double) inFlightCount), inFlightCount < MIN_IN_FLIGHT_COUNT);
             }
         }
     }
@@ -130,7 +131,7 @@ public final class FloodGate {
         boolean refused = isOverload(failure);
         if ((refused || durationNanos > flow.kind().queueingNanos)
                 && inFlightCount.getAsLong() >= MIN_IN_FLIGHT_COUNT) {
-            trackFlow(flow, null);
+            trackFlow(flow, null, false);
         }
         if (refused || (documentRequest && failure == null)) {
             monitor.recordRequest(flow.workspaceId(), durationNanos, refused);
@@ -149,7 +150,8 @@ public final class FloodGate {
         return failure != null && ApiException.findRefusalCode(failure) == ErrorCode.OVERLOADED;
     }
 
-    private void trackFlow(Flow flow, @Nullable FloodOnset onset) {
+    /** With {@code hasLargeBodies}, the earlier rate of requests says nothing about the cost of the flow. */
+    private void trackFlow(Flow flow, @Nullable FloodOnset onset, boolean hasLargeBodies) {
         FloodQueue queue = queuesByFlow.get(flow);
         if (queue != null) {
             queue.recordQueueing();
@@ -157,7 +159,9 @@ public final class FloodGate {
         }
         synchronized (this) {
             if (queuesByFlow.size() < MAX_QUEUE_COUNT) {
-                queuesByFlow.putIfAbsent(flow, new FloodQueue(flow.kind(), onset, findRegularRate(flow), clock, timer));
+                queuesByFlow.putIfAbsent(
+                        flow,
+                        new FloodQueue(flow.kind(), onset, hasLargeBodies ? 0 : findRegularRate(flow), clock, timer));
             }
             if (!polling) {
                 polling = true;

@@ -9,6 +9,10 @@ package com.worthwise.gateway.admission;
  */
 final class FloodOnset {
     private static final int MAX_PERIOD_COUNT = 12;
+
+    /** The recent rate of a new flow is too low before this many periods. */
+    private static final int MIN_RATE_PERIOD_COUNT = 3;
+
     private static final double FLOOD_ARRIVAL_RATIO = 3;
 
     /** A period in which the flow falls behind scores 1, and 2 beyond {@link #FLOOD_ARRIVAL_RATIO}. */
@@ -41,8 +45,11 @@ final class FloodOnset {
         return size;
     }
 
-    Verdict recordPeriod(FloodWindow.Demand demand, Contention contention) {
-        if (!contention.othersActive() || (demand.waited() && demand.isKeepingUp())) {
+    /** {@code regular} is true if the flow offers about what it was served before. */
+    Verdict recordPeriod(FloodWindow.Demand demand, Contention contention, boolean regular) {
+        if (!contention.othersActive()
+                || (regular && periodCount >= MIN_RATE_PERIOD_COUNT)
+                || (demand.waited() && demand.isKeepingUp())) {
             return Verdict.HARMLESS;
         }
         // Without a completion, the flow can be waiting for an election.

@@ -69,7 +69,8 @@ final class FloodProbe {
         peakServedCount = Math.max(peakServedCount, servedCount);
         peakOfferedCount = Math.max(peakOfferedCount, offeredCount);
         floodLike = offeredCount > FLOOD_OFFERED_RATIO * peakServedCount;
-        regular = offeredCount <= REGULAR_OFFERED_RATIO * regularCount && floodLikeFailureCount < MAX_FLOOD_LIKE_FAILURE_COUNT;
+        regular = offeredCount <= REGULAR_OFFERED_RATIO * regularCount
+                && floodLikeFailureCount < MAX_FLOOD_LIKE_FAILURE_COUNT;
         subsided = offeredCount < peakOfferedCount / 2;
     }
 

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FloodWindow {
     private static final int MIN_QUEUEING_PERIOD_COUNT = 4;
+
+    /** A flow at its regular rate outlasts an election or a blocked fsync without refusals. */
+    private static final int MIN_REGULAR_QUEUEING_PERIOD_COUNT = 16;
+
     private static final int MIN_LATE_COUNT = 3;
     private static final int IDLE_PERIOD_COUNT = 12;
 
@@ -56,6 +60,7 @@ final class FloodWindow {
     private int fastPeriodCount;
     private int periodsWithoutOthersCount;
     private int periodsWithoutWaitCount;
+    private double recentArrivedCount;
     private double recentServedCount;
     private double recentRefusedCount;
 
@@ -106,6 +111,7 @@ final class FloodWindow {
 
     void recordPeriod(Demand demand, Contention contention) {
         quietPeriodCount = demand.queueing() ? 0 : quietPeriodCount + 1;
+        recentArrivedCount = HISTORY_WEIGHT * recentArrivedCount + demand.arrivedCount();
         recentServedCount = HISTORY_WEIGHT * recentServedCount + demand.servedCount();
         recentRefusedCount = HISTORY_WEIGHT * recentRefusedCount + demand.refusedCount();
         periodsWithoutOthersCount = contention.counts().isEmpty() ? periodsWithoutOthersCount + 1 : 0;
@@ -114,10 +120,10 @@ final class FloodWindow {
                     ? fastPeriodCount + 1
                     : 0;
         }
-        probe.recordRates(recentServedCount + recentRefusedCount, recentServedCount, contention);
+        probe.recordRates(recentArrivedCount, recentServedCount, contention);
         boolean flooding = recentRefusedCount > Math.max(MIN_FLOOD_REFUSED_COUNT, 2 * recentServedCount);
         if (onset != null) {
-            FloodOnset.Verdict verdict = onset.recordPeriod(demand, contention);
+            FloodOnset.Verdict verdict = onset.recordPeriod(demand, contention, probe.isRegular());
             size = switch (verdict) {
                 case UNDECIDED, HARMLESS -> Double.POSITIVE_INFINITY;
                 case OVERLOAD -> onset.getSize();
@@ -128,7 +134,7 @@ final class FloodWindow {
         }
         if (!isLimited()) {
             size = computeInitialSize(demand, contention, flooding);
-            if (!isLimited() && isSurging(demand, contention)) {
+            if (!isLimited() && !probe.isRegular() && isSurging(demand, contention)) {
                 onset = new FloodOnset(
                         kind,
                         Math.max(
@@ -161,7 +167,7 @@ final class FloodWindow {
                                 .mapToInt(LatencyCounts::getLateCount)
                                 .sum()
                 : 0;
-        if (queueingPeriodCount < MIN_QUEUEING_PERIOD_COUNT
+        if (queueingPeriodCount < (probe.isRegular() ? MIN_REGULAR_QUEUEING_PERIOD_COUNT : MIN_QUEUEING_PERIOD_COUNT)
                 || contention.counts().isEmpty()) {
             return Double.POSITIVE_INFINITY;
         }

@@ -59,6 +59,8 @@
  *   <li>The flow is released 3 s after its last wait. The window also grows once the flow dominates no node, or the
  *       others are idle. If the others stay late although the flow is throttled, a {@link FloodProbe} tests whether it
  *       can be served in full.
+ *   <li>A flow is regular while it offers at most 1.5 times what the gateway served for it in the minute before. It is
+ *       limited only after 4 s, and probed after every 2 s of refusals.
  * </ol>
  *
  * <p>The log names a throttled workspace, and {@code worthwise_gateway_throttled_flows} counts the flows.

@@ -18,9 +18,22 @@ class FloodWindowTest {
 
     @ParameterizedTest
     @CsvSource({"400, false", "0, true"})
+    void stallOfTwoSecondsLimitsNoFlowAtItsRegularRate(double regularRate, boolean limited) {
+        FloodWindow stalled = new FloodWindow(RequestKind.PUT, new FloodOnset(RequestKind.PUT, 8), regularRate);
+        for (int period = 0; period < 8; period++) {
+            stalled.recordPeriod(
+                    new FloodWindow.Demand(true, true, 100, 10, 0, 0, 500, 2e9),
+                    new Contention(0.9, true, period < 3 ? List.of() : List.of(LATE_COUNTS)));
+        }
+
+        assertThat(stalled.isLimited()).isEqualTo(limited);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, false", "0, true"})
     void flowAtItsRegularRateIsReleasedAfterAStall(double regularRate, boolean limited) {
         FloodWindow stalled = new FloodWindow(RequestKind.PUT, null, regularRate);
-        for (int period = 0; period < 8; period++) {
+        for (int period = 0; period < 20; period++) {
             stalled.recordPeriod(
                     new FloodWindow.Demand(true, true, 100, 10, 90, 90, 500, 2e9),
                     new Contention(0.9, true, List.of(LATE_COUNTS)));
@@ -28,11 +41,20 @@ class FloodWindowTest {
         assertThat(stalled.isLimited()).isTrue();
 
         // A tenth of the others' searches stay slow without being late, and each slot serves 5 requests in a period.
-        LatencyCounts slowCounts = LatencyCounts.newBuilder().setRequestCount(100).setSlowCount(10).build();
+        LatencyCounts slowCounts =
+                LatencyCounts.newBuilder().setRequestCount(100).setSlowCount(10).build();
         for (int period = 0; period < 32; period++) {
             int servedCount = (int) Math.clamp(5 * stalled.getSize(), 1, 100);
             stalled.recordPeriod(
-                    new FloodWindow.Demand(true, servedCount < 100, 100, servedCount, 100 - servedCount, 0, Math.max(1, servedCount / 5), 5e7),
+                    new FloodWindow.Demand(
+                            true,
+                            servedCount < 100,
+                            100,
+                            servedCount,
+                            100 - servedCount,
+                            0,
+                            Math.max(1, servedCount / 5),
+                            5e7),
                     new Contention(0.9, true, List.of(slowCounts)));
         }
 
