@@ -54,8 +54,9 @@ during a search were exempt, and scores were not compared.
 |---|---|---|---|---|---|---|
 | 1 | 240,000 | 75,600 | Two kills, a text split, an erasure | 1,481 | 742 | 0 |
 | 3 | 70,000, 7% with several chunks | 124,400 | The same, and minutes of disk stalls | 14,151 | 9,978 | 0 |
+| 3, with 1 GiB each and the default buffer | The same | 82,000 | A kill and a text split, at 127e9640, with `context_chunks` in half of the searches | 2,297 | 1,615 | 0 |
 
-The gauge of the indexes reached 8.7 and 5.1 MB, and `verify` found no difference.
+The gauge of the indexes reached 8.7, 5.1 and 4.1 MB, and `verify` found no difference.
 
 Reading the code found one defect, which cost time but gave no wrong hit. A build that a search had requested, and that exceeded the capacity, was never repeated while its segment existed, even
 after the other indexes were gone. In `PostingsDatabaseTest`, each such search kept reading 1.5 MB. A search now repeats the build once an eighth of the capacity has been released.
