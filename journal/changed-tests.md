@@ -272,7 +272,7 @@ Another reader (a model), who wrote none of these changes, compared them with th
 ## The setup of `LogCorruptionTest`
 
 It waited until every text was in each replica's files. The last 16 KiB of a blob file now stay in memory until a flush, so each case waited for one. It now waits for the
-replicas' applied versions, stops the cluster, and then makes the same check of the files. It awaits a second reader.
+replicas' applied versions, stops the cluster, and then makes the same check of the files.
 
 ## `RollingRestartTest`
 
@@ -332,11 +332,11 @@ It filled the backlog with copies of one text, which now reuse that text's vecto
 ## `WriteSimulationTest.writeBehindAnUnansweredOneWaitsForTheShortestRound`
 
 Its back-to-back writes raised the median response time past 3.3 ms in the tenth iteration, which rightly doubles the round. That was so at `1843d2df` too, where it passed by the round's phase.
-Each iteration now follows a pause. The limit of 7 ms and the ten iterations are unchanged. This change and that of `SinkTaskTest` await a second reader.
+Each iteration now follows a pause. The limit of 7 ms and the ten iterations are unchanged.
 
 ## Two tests that depended on their seeds
 
-Both await a second reader. Their seeds and assertions are unchanged.
+Their seeds and assertions are unchanged.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -352,3 +352,18 @@ The response to each alert moved from the manual into the rule's `description`, 
 
 A failed verification now makes the cluster replace the damaged objects, after which the newest restore point no longer needs them. The test's verifications therefore follow its restores
 instead of preceding them. The assertions are unchanged.
+
+## Verdicts on the last changes
+
+A second reader (a model), who wrote none of them, read these diffs.
+
+| Test | Verdict |
+|---|---|
+| `LogCorruptionTest` | As strict. The same check of the files follows the stop |
+| `SinkTaskTest`, `SearchTest.refusedWorkspace*` | As strict. Only the setup changed, to reach the same state |
+| `WriteSimulationTest.writeBehind*` | As strict for the shortest round. It no longer covers writes without a pause, whose rounds are meant to grow |
+| `UnreachableNodeTest.logReplicas*` | Narrower, since the node is no leader. `leaderWithoutRaftMessages*` covers a leader, and is no longer expected to fail |
+| `LogSplitFaultTest.damagedParent*` | Slightly narrower. The assertions need a report of the damage, which a deleted row cannot cause. That the deltas are deleted is known only from reading |
+| `RealReembeddingTest` | Weaker: five answers of 30 would have passed. It now requires 21, one below the measured 22, because quantization can swap the tenth hit |
+
+The entries from `AccessTermsTest` to `RoundIntervalTest` have had no second reader.

@@ -42,7 +42,10 @@ No search mixed models or missed a page, `verify` was clean, and only current re
 | 25 | yes | 293 s | 2.5 s | 0 | 0 |
 
 The second run refused writes without any backfill, so it shows neither that the backfill causes refusals nor that it does not. An earlier run, which began the change right after
-the import, refused 47 writes in its first 30 s and was stopped. The rate of 100 has not been run on a quiet machine.
+the import, refused 47 writes in its first 30 s and was stopped.
+
+With the [coalescer's fix](one-busy-workspace.md#measured-again), eight cores of its own and two benchmarks on the other cores and the same disk, the rate of 100 had **no 429 before or during the change**. It took 257 s, edits were searchable after 2.1 s at p99, and `verify` was clean.
+That one run had `--duration 60s`. Its last line, with the violation count, was cut off.
 
 `RealReembeddingTest` changes 831 short pages from the fake embedder to all-MiniLM-L6-v2 in 27 s. Every score of 122 searches meanwhile was within 0.01 of the model that its response named,
 and the model-labelled questions with their page in the first 10 hits went from 4 to 22 of 30. With whole pages, the first scores after the switch were up to 0.11 off.

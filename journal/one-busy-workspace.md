@@ -19,6 +19,30 @@ four requests of 64 documents. The planner then takes the backlog for an import,
 The share is now 65,536 chunks, a node keeps up to 524,288 within the same 5% of its heap, and a request has 256 documents. A simulated workspace with 20,000 pending chunks fetched 1,476 documents before and none after.
 **The run was not repeated.** The write p99 of 350 to 490 ms, with timeouts at p99.9, was not examined.
 
+## Measured again
+
+The same command on 32 cores, with a cluster from `cluster start`. Each row is one run, but the first has three. **None passed.** Runs with a profile or metrics paid for those.
+
+| Commit | Variation | Edits/s | Write ack p50, p99 in ms | Searchable p99 in s | Writes with 429 |
+|---|---|---|---|---|---|
+| `5fabbf0b` | | 22,790; 26,683; 20,820 | 164 to 234, 1,642 to 2,445 | 4.5; 4.6; 10.6 | 44,394; 47,405; 87,285 |
+| `386200c0` | | 18,827 | 141, 2,615 | 11.5 | 185,375 |
+| | `shard.max_busy_percent=35` | 24,910 | 342, 608 | 1.2 | 0 |
+| | The same without coalescing | 22,956 | 378, 588 | 1.4 | 0 |
+| With both fixes below | Four generator threads | 24,697 | 329, 685 | 3.0 | 0 |
+| | The same with `shard.max_busy_percent=35` | 26,899 | 287, 515 | 1.7 | 0 |
+| `bef381cc`, which has them | 24 unapplied entries instead of 8, on a contended host | 24,336 | 264, 646 | 6.7 | 2,409 |
+
+The larger share ended the fetches from the log, but the vector lag still grew by a second in each second, with a steady 80,000 chunks pending. A chunk that replaces a pending one inherits its age and
+goes to the end of the queue, so behind a long queue the hottest chunks are never embedded. Two defects were fixed together, so neither has a figure of its own:
+
+- Every commit scanned all resident documents for the oldest age. That was 26% of the vector loop under the backlog. `ResidentAges` keeps two heaps instead.
+- The coalescer passed one revision in each interval. If the next save cancelled it in flight, that save was held for another interval. The lag was 3 to 9 s with coalescing and at most 1 s without. Such a save now passes.
+
+**What remains.** With default settings the shards split 30 to 70 s after the load begins, because the slower average of a loop must pass 70%. After the splits one partition acknowledges 23,000 to 27,000 writes/s, and
+the generator runs out of connections. The time is spent in the server, with a mean of 240 to 270 ms for a put. Entries were full at 318 operations, a WAL sync took 11 to 14 ms, and the leader's commit threads used half a core.
+A deeper pipeline did not help in its one run, so the limit was not found. No node exited.
+
 ## 400 bytes for a chunk
 
 One vector node of 5,722 MiB imported 15 million chunks of narrow text in 2.3 million pages. Its indexes may take 317 bytes for a chunk outside the heap. After the last rebuild they took 221 without the first residual plane, which needs 106 and was evicted.

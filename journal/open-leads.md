@@ -15,13 +15,12 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- The opt-in `RealEmbedderTest` compares scores with vectors of whole chunks, but its model truncates, so chunks are now divided. It probably fails, and its figures in `docs/embedders.md` predate that.
+- The three recall cases of the opt-in `RealEmbedderTest` fail: a score is 0.021 from that of the whole chunk, against a limit of 0.01. The model truncates, so the cluster embeds long chunks
+  in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
+- A chunk that replaces a pending one goes to the end of the embedding queue. While the queue is longer than the time between its edits, it is [never embedded](one-busy-workspace.md#measured-again).
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
 - If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
-- `KeywordIndexer.runStep` flushes and commits on the indexing threads that all text replicas share, so slow fsyncs may delay keyword freshness. With 32
-  replicas on 3 cores of an overloaded machine, the reported lag had a p99 of 21 s, and once reached 107 s after faults. On a quiet machine the p99 was 2.2 s,
-  with and without commits. `GET W` does not include that lag.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable. By reading, that is the
   [intended wait](bugs/io-errors-delete-last-text-copy.md), and the node logs its cause.
@@ -44,7 +43,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## What no independent tester has covered since the fixes
 
-- Real power loss, and faults in workspaces of millions of chunks.
+- Faults in workspaces of millions of chunks.
 
 ## Seen once or by reading, without a test
 

@@ -26,6 +26,13 @@ On `9a1e1e8d`, `bin/test-mutations` detected all 46 mutations. Of 74 scripts, wh
 The fourth waits for a Lucene segment, which no longer exists, so its setup fails. Again we read only the verdicts.
 The script of a search flood passed although fair shares were not built yet, so on this busy machine it proves nothing.
 
+## After the new write path
+
+On `5fabbf0b`, `bin/test-mutations` detected all 46 mutations. They still applied after the package moves. Of 88 scripts, 84 pass, and the same four fail for the same reasons.
+
+Seven of the nine about availability passed only in a second run. In the first, three clusters and a build shared four cores: six timed out in their setup, and the search flood missed its limit with a p99 of 749 ms.
+The second run had one cluster at a time. For about 50 scripts we read the last figures beside the verdict, which is no proof that each fault met its moment.
+
 ## Seeds
 
 `MembershipFaultsSimulationTest` passed seeds 3001 to 4000 on `a61104db`.

@@ -60,7 +60,7 @@ final class RealReembeddingTest {
                     "reembedding: seconds=%d searches=%d fake_top_10=%d real_top_10=%d%n",
                     elapsedSeconds, searchCount.get(), fakeCount, realCount);
             assertThat(searchCorpus(cluster, "memory").embedder()).isEqualTo(EMBEDDER);
-            assertThat(realCount).isGreaterThan(fakeCount);
+            assertThat(realCount).isGreaterThanOrEqualTo(21).isGreaterThan(fakeCount);
             assertThat(admin.waitForOperation(admin.startVerification(null), ModelCluster.TIMEOUT)
                             .result()
                             .countDifferences())
