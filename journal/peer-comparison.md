@@ -89,3 +89,23 @@ tuning run, although it reranks fewer rows in the large workspace. Its exact sca
 The load generator of `baseline` ended with an exception in two of six runs, early in the warm-up. The one message that
 was kept is `NoSuchElementException: No value present`; the likely cause is that it ran out of file descriptors while
 reading its CPU time, which `e6fb68c` addresses. No run of a later commit showed it.
+
+## With postings, and OpenSearch in the mode `hybrid`
+
+Single runs of 45 s on 32 cores. The peers ran on `bef381cc` with `--peer-only`, pinned beside another benchmark, **on a contended host** that withheld a fifth of the CPU time. So their costs are too high, and no ratio is sound.
+
+| Case | System | Cores | Edits/s | For a server core | Search p99 in ms |
+|---|---|---|---|---|---|
+| Cached | PostgreSQL | 20, contended | 5,007 | 430 | 101 |
+| | Worthwise, `127e9640` | 32, alone | 19,984 | 997 | **252** |
+| | Worthwise | 22, contended | **12,067 of 20,000** | 829 | **1,046** |
+| 1,151 MiB | PostgreSQL | 10, contended | 499 | 173 | **10,011** |
+| | Worthwise, `127e9640` | 32, alone | 3,990 | 560 | 32 |
+| | Worthwise | 22, contended | **2,806 of 4,000** | 262 | **2,045** |
+| `hybrid`, 500,000 chunks | OpenSearch | 20, contended | 1,498 | 141 | **1,291** |
+| | Worthwise | 22, contended | 11,986 | 723 | **448** |
+
+Against PostgreSQL's earlier 623 and 186 on an idle machine, the ratios are 1.6 and 3.0. The cached figure of Worthwise was 1,393 to 1,531 in the earlier comparison. The cause of the
+difference was not isolated. Against OpenSearch the ratio is 5.1, and both missed the latency limit. No run had a violation.
+
+OpenSearch gets both searches in one multi-search, with `top_k` + 2 candidates each and no title. The client fuses their reciprocal ranks, uncounted. Its hits overlapped the exact ranking of Worthwise by at least 0.79.
