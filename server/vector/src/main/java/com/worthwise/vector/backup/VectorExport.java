@@ -13,7 +13,10 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.store.DocumentRows;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VectorExport implements BackupReplica.BlockReader {
     private static final int BLOCK_BYTES = 256 << 10;
+    private static final int LOOKUP_KEY_COUNT = 128;
 
     private final Database database;
     private final ObjectChain chain;
@@ -60,12 +64,7 @@ final class VectorExport implements BackupReplica.BlockReader {
                 nextKey = scanDocuments(snapshot, nextKey, isFinal, block);
             }
             while (journaledHashes != null && !journaledHashes.isEmpty() && blockBytes < BLOCK_BYTES) {
-                Map.Entry<ByteString, Set<ChunkHash>> entry = journaledHashes.pollFirstEntry();
-                addDocument(
-                        snapshot,
-                        entry.getKey(),
-                        key -> entry.getValue().contains(VectorRows.getKeyHash(key)) && isFinal.test(key),
-                        block);
+                addJournaledDocuments(journaledHashes, isFinal, block);
             }
         }
         return blockBytes == 0
@@ -99,25 +98,63 @@ final class VectorExport implements BackupReplica.BlockReader {
                 }
                 documents.readValue(rowPrefix);
                 if (DocumentRows.getVersion(rowPrefix) > afterVersion) {
-                    addDocument(snapshot, UnsafeByteOperations.unsafeWrap(documents.getKey()), filter, block);
+                    ByteString documentKey = UnsafeByteOperations.unsafeWrap(documents.getKey());
+                    addDocument(documentKey, readVectors(snapshot, documentKey, filter), block);
                 }
             }
         }
         return null;
     }
 
-    private void addDocument(
-            DatabaseReader snapshot, ByteString documentKey, Predicate<byte[]> filter, VectorBlock.Builder block) {
-        VectorBlock.Document.Builder document =
-                VectorBlock.Document.newBuilder().setKey(documentKey);
+    /**
+     * Takes the next documents from {@code hashesByDocument}. A lookup finds their new vectors in the newest layers, whereas a cursor
+     * would read each document from every segment.
+     */
+    private void addJournaledDocuments(
+            NavigableMap<ByteString, Set<ChunkHash>> hashesByDocument,
+            Predicate<byte[]> filter,
+            VectorBlock.Builder block) {
+        List<byte[]> keys = new ArrayList<>();
+        while (!hashesByDocument.isEmpty() && keys.size() < LOOKUP_KEY_COUNT) {
+            Map.Entry<ByteString, Set<ChunkHash>> entry = hashesByDocument.pollFirstEntry();
+            entry.getValue().stream()
+                    .map(hash -> VectorRows.createKey(entry.getKey(), hash))
+                    .filter(filter)
+                    .sorted(Arrays::compareUnsigned)
+                    .forEach(keys::add);
+        }
+        List<byte @Nullable []> vectors = database.getValues(VectorTables.VECTORS, keys);
+        // The lookup is newer than the snapshot of the filter, so it can return a vector that has been marked since.
+        List<byte @Nullable []> marks = database.getValues(VectorTables.PROVISIONAL, keys);
+        Map<ByteString, List<byte[]>> vectorsByDocument = new LinkedHashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] vector = vectors.get(index);
+            if (vector != null && marks.get(index) == null) {
+                vectorsByDocument
+                        .computeIfAbsent(VectorRows.getDocumentKey(keys.get(index)), _ -> new ArrayList<>())
+                        .add(vector);
+            }
+        }
+        vectorsByDocument.forEach((documentKey, found) -> addDocument(documentKey, found, block));
+    }
+
+    private static List<byte[]> readVectors(DatabaseReader snapshot, ByteString documentKey, Predicate<byte[]> filter) {
+        List<byte[]> values = new ArrayList<>();
         try (DatabaseReader.Cursor vectors =
                 VectorTables.openPrefixCursor(snapshot, VectorTables.VECTORS, documentKey)) {
             while (vectors.advance()) {
                 if (filter.test(vectors.getKey())) {
-                    document.addVectors(UnsafeByteOperations.unsafeWrap(vectors.getValue()));
+                    values.add(vectors.getValue());
                 }
             }
         }
+        return values;
+    }
+
+    private void addDocument(ByteString documentKey, List<byte[]> vectors, VectorBlock.Builder block) {
+        VectorBlock.Document.Builder document =
+                VectorBlock.Document.newBuilder().setKey(documentKey);
+        vectors.forEach(vector -> document.addVectors(UnsafeByteOperations.unsafeWrap(vector)));
         if (document.getVectorsCount() > 0) {
             VectorBlock.Document built = document.build();
             block.addDocuments(built);
