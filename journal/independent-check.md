@@ -161,3 +161,70 @@ and thresholds low enough for postings, vector indexes and segment files. Of 292
 
 The lower rate of `resize` and the longer leader timeout were reverted after this review. The short `resize` therefore fails again on 2 cores,
 and sometimes on 4, until cold nodes need less CPU.
+
+## Zones, cuts, backup and model changes
+
+The list below comes from the requirements and the manual. The code was read only to choose settings that reach each stored format, and
+to explain violations.
+
+| Promise | Before | Now |
+|---|---|---|
+| An acknowledged write survives a crash, and reaches every store | `durability`, `convergence` | Also through lost zones, cuts and power losses. `corpus` audits every document of a workspace that is large enough for segments and checkpoints |
+| No deleted or stale hit, no version that goes backwards, no duplicate during splits | Checked | Under the new faults too. `small-workspaces` has more workspaces than the log's cache holds |
+| A write applies once or not at all; conditions, source versions, batches | Checked | The same checks judge the new write path |
+| Responses state their lag, and are complete unless `partial`; a full backlog refuses; unchanged chunks are not embedded | Checked | Completeness includes phrases, `document_ids` and filter expressions. Hot and autosaved pages have coalesced edits |
+| Filter expressions, `phrases`, `document_ids`, `context_chunks`, listing by filter | No | `filters`, `phrases`, `document-ids`, `contexts`, `listings` |
+| Service continues without a zone, after a restart beside it, and during a cut in one or both directions | No | `--zones`, `--cut-network`: each workspace must answer a write and a search before the fault ends |
+| A throttled write has no effect, and no rate limit refuses a delete or new readers | No | `throttling`, `--flood` |
+| Each search uses one model; a change or its cancellation survives faults | No | `model-change`, and `scores` under the model that the response names |
+| SIGHUP reloads certificates | No | `certificate-reload` |
+| The backup restores a workspace or a cluster | Only `export` | `continuous-backup`. With `--restore-cluster`, the final reads of the history go to the restored cluster |
+| Throughput, the search p99, recall, fairness, the rate of coalescing, keys, `recover`, timelines, drains, upgrades, a restore to an earlier time, S3 | No | **Still not checked here** |
+
+All local nodes share one address, so nftables selects a cut's source by the process's group ID. A one-way cut blocks the connections that
+one side opens. Dropping one direction of a TCP connection would stop both.
+
+### Runs
+
+They ran on 4 cores of a machine with a load average of 70 to 1,000 on 32 cores, mostly two at a time. Each had splits and, except for the first, the continuous backup.
+"Formats" are the README's settings for indexes, segments and file copies.
+
+| Seed | Commit | Options | Requests | Unknown outcome | Result |
+|---|---|---|---|---|---|
+| 1 | before 425a2246 | `--url`, with `kill -9` of all nodes and of one | 12,597 | 90 | The two mistakes of the checker below |
+| 101 | before 425a2246 | 3 zones, cuts, TLS, one model change | 41,152 | 212 | The first mistake. The record passes the corrected check |
+| 1 | 425a2246 | The short run | 21,630 | 72 | Passed |
+| 102 | 425a2246 | 6 nodes in 3 zones, cuts, one model change, formats | 39,335 | 202 | Passed |
+| 103 | 6cb5101f | 2 rounds, repeated model changes, 10,000 small workspaces | 33,952 | 338 | **`exact-ranking`: one search** |
+| 104 | aa5ac8fb | 3 zones, cuts, floods (throttled 10 times), repeated model changes | 29,592 | 260 | Passed |
+| 105 | aa5ac8fb | 4 nodes, flipped bits, repairs, repeated model changes, formats, restore of the cluster | 24,172 | 157 | **`exact-ranking`: one search** |
+| 106 | 53657d4b | 11 nodes with separate roles, a pause of 40 s, repeated model changes | 32,687 | 421 | Passed, through minutes in which other programs stalled the disk |
+| 107 | 53657d4b | 3 zones, cuts, TLS, `--timing` | 41,606 | 438 | Passed. A first attempt timed out in `cluster start` during that stall |
+| 1 | 53657d4b | The short run | 20,746 | 128 | Passed |
+
+### The violation: a new title dropped a hit with a context
+
+In both records, an exact vector search with `context_chunks` overlapped a put that changed a page's title and kept the chunks concerned. The
+response was not `partial`, and lacked those chunks, in seed 103 the best of the workspace. `ContextReader` moves a hit to the text store's newer row, and
+removed it whenever the title differed, because keywords could have matched the old one. It did so in the mode `vector` too. It now tests the moved hit
+as the join tests a new one (53657d4b). The five cases of `ContextSimulationTest.unchangedChunkSurvivesANewTitleDuringTheSearch` fail without that.
+
+The search in seed 103 came just after a switch of the model, which was the first and wrong suspect. The defect needs no fault, only a slow search, so
+the overloaded machine helped to find it. It showed in 2 of the 7 earlier runs, so the later ones alone do not confirm the fix.
+
+### Mistakes of the checker
+
+- `keyword-matches` required a query word in the title of a hybrid hit without text. With `phrases`, any chunk that has them is eligible, so the rule now exempts those
+  searches, and `phrases` judges them.
+- `splits` compared with a status from just after a restart of all nodes. A new controller leader lists no store shards of a partition that has
+  not reported yet. The check now waits for them.
+
+### Real power losses
+
+Three nodes on three machines lost power, and with it their unsynced writes, six times together and three times singly in 420 s, while a fourth machine ran the check
+with `--url` (commit 46f8446f, seed 41). They flushed rows every 3 s, and had write buffers of 1 and 2 MiB, index thresholds of 200 and 1,000 chunks, a
+checkpoint of the write-ahead log every 4 MiB, and file copies. The cluster was founded by one seed, so each node had a history file, although none was written near a power loss.
+A split or a compaction started 15 s after each previous one.
+
+Of 75,693 requests, 227 had an unknown outcome. All 42 checks that apply passed, including the audit of 91,773 documents by record, text, title and vector.
+`verify` was clean, no node logged corruption, and vector indexes were restored from their checkpoints.
