@@ -117,6 +117,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reduced scans for hybrid searches, and cheaper filters](reduced-scans.md)
 - [One busy workspace, and a node with 15 million chunks](one-busy-workspace.md)
 - [Serving a large workspace with default settings](large-workspace-serving.md)
+- [Rehearsing the large workspace, and indexes for selective keyword filters](large-workspace-rehearsal.md)
 
 ## Keyword and hybrid search
 

@@ -48,6 +48,7 @@
  *       an erasure and its next checkpoint.
  *   <li>An erasure deletes the stored codebook and checkpoint of a workspace that has changed, and trains another. A
  *       codebook from another node keeps that node's deadline.
+ *   <li>The first large index that a node loads gets an {@link IndexWarmUp}.
  *   <li>If an index operation fails unexpectedly, an error is logged, searches of that workspace scan the extents, and
  *       the index is built again after about 6 s.
  *   <li>If the index of a large workspace does not fit, a warning is logged and searches scan the extents. It loads
