@@ -56,7 +56,7 @@ Nine machines with 31.5 million chunks, 21,000 edits/s and `backup.retention=2m`
 
 ## Drills
 
-`benchmarks/backup-drill DIRECTORY STEP…` measured these on four cores of a busy AMD EPYC machine, with nodes of 1 GiB, the fake embedder and SeaweedFS 4.18. Nothing above 500,000 chunks has been run.
+`benchmarks/backup-drill DIRECTORY STEP…` measured these on four cores of a busy AMD EPYC machine, with nodes of 1 GiB, the fake embedder and SeaweedFS 4.18.
 
 | Steps | Chunks | Result |
 |---|---|---|
@@ -65,3 +65,16 @@ Nine machines with 31.5 million chunks, 21,000 edits/s and `backup.retention=2m`
 | `cpu` at 500 edits/s, profiled | 300,000 | The backup takes 2.8, 3.7 and 4.1% of the nodes' CPU, without compilation |
 | `restore=3`, `import=3` | 400,000 | A restore takes 42, 43 and 44 s. An export takes 25 s, and its import 76, 79 and 81 s. That is 2.4 times as fast; **the target is 5** |
 | `restore=3` on two cores, `restore=6` on four | 400,000 | 102 s and 69 s |
+
+The following runs had nodes of 1.5 GiB, and a load average of 70 to 400 on 32 cores. They are too few and too disturbed to count as alternating pairs.
+
+| Steps | Chunks | Result |
+|---|---|---|
+| `restore=3` | 1.5 million | 132 s and 427 s of node CPU; 104 s and 403 s; 209 s and 504 s under a profiler, beside other work |
+| `restore=6`, on the same four cores | 1.5 million | 116 s and 510 s |
+| `export` | 1.5 million | 81 and 65 s |
+| `import=3` | 1.5 million | 316 s and 421 s of node CPU, while the disk stalled. `load` had taken 202 s for the same pages |
+| The benchmark at 1,000 edits/s, profiled three times for 12 s | 200,000 | Stacks of the backup and the S3 client took 4.1, 5.1 and 3.6% of the nodes' CPU without compilation. No base ran. The cores were saturated, so many searches were slow or failed |
+
+A restore takes as much node CPU as an import. Its profile is still flat: compilation 20%, the stores applying changes 16% (of which finding the loaded vectors 5%), the log reading them 10%,
+writing and merging segments 10%, RocksDB's threads 7%, and Raft 3%. No local change reaches the target, which needs the stores' files in the backup, or more cores than the export's one stream can use.

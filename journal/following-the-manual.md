@@ -40,7 +40,9 @@ Eight writers sent known sequences of puts, patches and deletes, and checked the
 | Progress stayed at 60% for most of a restore | It follows the stores' versions |
 | `status` says "Healthy" while a failed restore leaves every request with 503 | Not fixed |
 
-Not followed: a lost partition or vector shard, and a take-over from a cluster that still serves.
+With the fixes, an object was deleted again. After `backup verify` and `backup flush`, a restore had every write and embedded nothing, although all nodes were killed at its start, beside a paused S3 server.
+
+Not followed: a kill during the load of the log, a lost partition or vector shard, and a take-over from a cluster that still serves.
 
 ## Upgrade, model and reloads
 
