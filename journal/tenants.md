@@ -96,6 +96,16 @@ The script shares the fourth core with the embedder. "After" lacks the rule for 
 
 The first flood of a run meets cold code: the hybrid searches before, and `top_k` after, which had 174 ms as the second flood of an earlier build.
 
+The final build, in the same way at a load average of 18 to 60. The client kept at most 2,000 requests in flight, so not every flood reached ten times the capacity.
+
+| Flood, per second | Served per second | Others' search p99 in ms: without, with it | Remark |
+|---|---|---|---|
+| 1,500 listings | 13 | 160; **1,251** | Slow in the first 2 s, and again for 2 s after 9 s, which was not traced |
+| 6,000 small puts | 3,670 | 52; **1,237** | The gate never engaged. The cause was not traced; this is only 1.6 times the capacity |
+| 150 batches of 50 pages | 34 | 67; **474** | `StartThrottle` refused some requests of the others in the first 5 s |
+| 1,280 gets | 1,271 | 67; 49 | `LogReader` bounds them |
+| 8,000 deletes | 8,003 | 29; 44 | No overload |
+
 A trace of the window on real processes showed four faults that the simulator did not:
 
 - The bound doubled from 2 to 160 while almost nothing completed, because the others were not late yet. Growth is now limited by completions.
