@@ -367,3 +367,21 @@ A second reader (a model), who wrote none of them, read these diffs.
 | `RealReembeddingTest` | Weaker: five answers of 30 would have passed. It now requires 21, one below the measured 22, because quantization can swap the tenth hit |
 
 The entries from `AccessTermsTest` to `RoundIntervalTest` have had no second reader.
+
+## Review of the changes after `caa3276e`
+
+Another reader (a model), who wrote none of them, read the removed and changed assertions.
+
+| Test | Verdict |
+|---|---|
+| `MonitoringTest.everyAlertDescribesItsResponse` | Weaker: it skipped an alert whose name lacks the prefix `Worthwise`, and accepted an empty description before another key. It now rejects both |
+| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | As strict. Each object must still be named, since the earlier restore points keep needing it |
+| `FloodWindowTest.flowAtItsRegularRateIsReleasedAfterAStall` | Its stall grew from 8 to 20 periods, because a regular flow is now limited after 16. The new `stallOfTwoSeconds*` asserts both outcomes at 8 |
+| `FloodWindowTest.backlogIsLimited*`, `FloodSimulationTest` | As strict: new constructor arguments and new cases only |
+| `keyword-matches` of the promise check | Narrower, and right. In the mode `hybrid`, a hit needs the phrases and no word of the query, which `docs/api.md` has said explicitly since `60c3cb87`. The rule `phrases` checks the title of each exempt hit, and the mode `keyword` has no exemption |
+| The promise check's lower bound of `lag_ms` | Unchanged for local clusters. For external ones it skips responses with `lag_is_lower_bound`, as documented |
+| The promise check's skipped rules | A rule is skipped only without assertions, and if the run's options exclude its feature. That now includes `backlog-bound` when its setting is overridden |
+| `UnreachableNodeTest`, `RealReembeddingTest`, `ArchitectureTest` | Stricter |
+| `ContextSimulationTest`, `ReloadTest`, `PlannerTest`, `ReplicaSelectorTest`, the tests with a manual clock | As strict: renames and shared setup |
+
+That reader changed one assertion: `BackupSimulationTest.replacesTheObjects*` expects the new message of a verification, which now waits for the replacement. This has had no second reader.

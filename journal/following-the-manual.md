@@ -38,9 +38,13 @@ Eight writers sent known sequences of puts, patches and deletes, and checked the
 | After the whole bucket was emptied, the cluster began a new backup in silence | A warning |
 | A controller that was elected during an outage of the bucket showed "Restorable: nothing yet" | "unknown". Its lag still counts from the election |
 | Progress stayed at 60% for most of a restore | It follows the stores' versions |
-| `status` says "Healthy" while a failed restore leaves every request with 503 | Not fixed |
+| `status` says "Healthy" while a failed restore leaves every request with 503 | Not fixed, because no report to the controller says that a partition is loading. It is a known issue |
 
-With the fixes, an object was deleted again. After `backup verify` and `backup flush`, a restore had every write and embedded nothing, although all nodes were killed at its start, beside a paused S3 server.
+A second reader found that only the controller leader's memory held the damage: after a restart of that node, `backup flush` succeeded and the restore still failed
+(`BackupSimulationTest.replacesMissingObjectsAfterAChangeOfLeader`). The verification now ends only when the new bases are in a manifest, since the command repeats one that a
+change of leader interrupts. Its exit code comes later by the upload of the bases; its progress names the objects at once. Storing the damage would need a new field.
+
+With the earlier fixes, an object was deleted again. After `backup verify` and `backup flush`, a restore had every write and embedded nothing, although all nodes were killed at its start, beside a paused S3 server.
 
 Not followed: a kill during the load of the log, a lost partition or vector shard, and a take-over from a cluster that still serves.
 

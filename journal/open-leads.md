@@ -56,4 +56,4 @@ been shown are in the [README](../README.md#known-issues).
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
 - A controller election happened seconds after a local cluster had become healthy.
 - By reading, the Kafka sink takes a pause of over 30 s in the middle of a replay for backward versions, and narrows those pages until their next change.
-- `worthwise status` said "Healthy" while a failed restore left every request with 503, and a new controller leader counts the backup's lag from its election while the bucket is down. Both were seen, and have no test.
+- A new controller leader counts the backup's lag from its election while the bucket is down. That was seen, and has no test.

@@ -225,13 +225,11 @@ public final class BackupOperations {
                         .orElseThrow(BackupOperations::createDisabledError)
                         .flushBackup();
             }
-            case VERIFIED_URL -> {
-                Bucket bucket = openBucket(request.getVerifiedUrl());
-                yield new BackupVerification(
-                                new RestoreCluster(context, tasks, status.setKind("backup_verification")), bucket)
-                        .verifyBackup(damageMillis ->
-                                coordinator != null && coordinator.replaceDamagedObjects(bucket.url(), damageMillis));
-            }
+            case VERIFIED_URL ->
+                new BackupVerification(
+                                new RestoreCluster(context, tasks, status.setKind("backup_verification")),
+                                openBucket(request.getVerifiedUrl()))
+                        .verifyBackup(coordinator);
             case RESTORE, KIND_NOT_SET -> throw Tasks.createRejection("the request names no kind of operation");
         };
     }

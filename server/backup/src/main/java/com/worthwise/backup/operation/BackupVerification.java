@@ -3,6 +3,7 @@ package com.worthwise.backup.operation;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.continuous.BackupCoordinator;
 import com.worthwise.backup.job.ReadJobs;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.message.BackupJob;
@@ -18,10 +19,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every retained manifest, and has the log nodes read and check every object that those refer to. */
 final class BackupVerification {
@@ -53,9 +54,9 @@ final class BackupVerification {
     /**
      * Returns the counts, or fails with the names of the first missing or damaged objects.
      *
-     * @param repair gets a time after which no restore point has added such an object, and returns true if it will replace them
+     * @param owner the cluster's coordinator, which replaces such objects if the backup is its own
      */
-    CompletableFuture<String> verifyBackup(LongPredicate repair) {
+    CompletableFuture<String> verifyBackup(@Nullable BackupCoordinator owner) {
         Phase phase = cluster.startPhase("reading every object", 0, 1);
         return RestorePoints.requireNewest(bucket)
                 .thenCompose(newest -> {
@@ -69,11 +70,12 @@ final class BackupVerification {
                                         return nextSequence <= newest.getSequence();
                                     }));
                 })
-                .thenApply(_ -> {
-                    requireNoProblem(
-                            problemCount > 0 && repair.test(damageMillis)
-                                    ? ". The restore points after the next `worthwise backup flush` will not need them"
-                                    : "");
+                .thenCompose(_ ->
+                        problemCount > 0 && owner != null && owner.replaceDamagedObjects(bucket.url(), damageMillis)
+                                ? waitForReplacement(owner)
+                                : CompletableFuture.completedFuture(""))
+                .thenApply(advice -> {
+                    requireNoProblem(advice);
                     return "all objects are intact. Restore points: " + manifestCount + ", objects: " + objectCount
                             + ", bytes: " + byteCount;
                 });
@@ -90,6 +92,22 @@ final class BackupVerification {
                 });
     }
 
+    /**
+     * Returns the outcome for the error message. Only the memory of {@code owner} records the damage, so the operation lasts until a
+     * manifest has the new bases: a change of leader then makes the command repeat the verification.
+     */
+    private CompletableFuture<String> waitForReplacement(BackupCoordinator owner) {
+        cluster.startPhase("replacing " + describeProblems(), 1, 1);
+        return owner.flushBackup()
+                .handle((_, failure) -> failure == null
+                        ? ". The newest restore point no longer needs them"
+                        : ". They were not replaced, so repeat the verification: " + Tasks.describeFailure(failure));
+    }
+
+    private String describeProblems() {
+        return "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems);
+    }
+
     private void recordProblems(List<String> found) {
         problemCount += found.size();
         found.stream().limit(MAX_LISTED_PROBLEM_COUNT - problems.size()).forEach(problems::add);
@@ -97,8 +115,7 @@ final class BackupVerification {
 
     private void requireNoProblem(String advice) {
         if (problemCount > 0) {
-            throw Tasks.createRejection(
-                    "missing or damaged objects: " + problemCount + ". " + String.join("; ", problems) + advice);
+            throw Tasks.createRejection(describeProblems() + advice);
         }
     }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class BackupSimulationTest {
@@ -125,7 +126,7 @@ class BackupSimulationTest {
         bucket.getObjects().subMap("data/", "data0").clear();
 
         assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
-                .contains("is missing", "backup flush");
+                .contains("is missing", "no longer needs them");
         source.flushBackup();
 
         BackupCluster target = new BackupCluster(2, "all=1", bucket);
@@ -144,6 +145,40 @@ class BackupSimulationTest {
         source.requireOutcome("failed", "backup/verifications", Map.of());
         source.flushBackup();
         assertThat(bucket.getObjects().subMap("data/", "data0")).containsOnlyKeys(names);
+    }
+
+    @Test
+    void replacesMissingObjectsAfterAChangeOfLeader() {
+        BackupCluster source =
+                new BackupCluster(1, "all=3", bucket, "backup.url", URL, "backup.max_bytes_per_second", "2KiB");
+        source.putPages("notes", 10);
+        source.flushBackup();
+        bucket.getObjects().subMap("data/", "data0").clear();
+        source.requireOutcome("failed", "backup/verifications", Map.of());
+
+        String leaderName = source.requireSuccess("GET", "/v1/admin/cluster", null)
+                .required("controller_leader")
+                .asText();
+        source.cluster.killNode(leaderName);
+        source.cluster.startNode(leaderName);
+        source.flushBackup();
+
+        new BackupCluster(2, "all=1", bucket).restoreBackup(RESTORE);
+    }
+
+    @Test
+    @ExpectedToFail("the status of a log replica does not report that its partition is loading a backup")
+    void statusIsNotHealthyAfterAFailedRestore() {
+        startSource();
+        bucket.getObjects().subMap("data/", "data0").clear();
+        BackupCluster target = new BackupCluster(2, "all=3", bucket);
+        target.requireOutcome("failed", "restores", RESTORE);
+        target.cluster.waitFor(Duration.ofSeconds(30));
+
+        int readStatus =
+                target.operator.sendRequest("GET", DOCUMENTS + "page-0", null).status();
+        boolean isHealthy = target.operator.findStatus("").orElseThrow().isHealthy();
+        assertThat(isHealthy).as("isHealthy while a read gets %d", readStatus).isEqualTo(readStatus != 503);
     }
 
     @Test

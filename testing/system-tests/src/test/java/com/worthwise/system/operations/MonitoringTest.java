@@ -84,10 +84,11 @@ final class MonitoringTest {
 
     @Test
     void everyAlertDescribesItsResponse() throws IOException {
-        assertThat(Files.readString(RULES_FILE).split("- alert: ", -1))
-                .filteredOn(rule -> rule.startsWith("Worthwise"))
+        List<String> sections = List.of(Files.readString(RULES_FILE).split("- alert: ", -1));
+        // The description's text must be indented further than its key, or the next key would match.
+        assertThat(sections.subList(1, sections.size()))
                 .isNotEmpty()
-                .allSatisfy(rule -> assertThat(rule).containsPattern("description: >-\\s+\\w"));
+                .allSatisfy(rule -> assertThat(rule).containsPattern("\\n( +)description: >-\\n\\1 +\\w"));
     }
 
     @Test
