@@ -17,7 +17,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - The three recall cases of the opt-in `RealEmbedderTest` fail: a score is 0.021 from that of the whole chunk, against a limit of 0.01. The model truncates, so the cluster embeds long chunks
   in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
-- A chunk that replaces a pending one goes to the end of the embedding queue. While the queue is longer than the time between its edits, it is [never embedded](one-busy-workspace.md#measured-again).
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
 - If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.settings.Settings;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeated saves of one paragraph. */
 class TypingTest {
@@ -95,6 +97,48 @@ class TypingTest {
 
         cluster.assertConverged();
         assertThat(cluster.listHashes(2, "w")).containsExactly(hashText("revision"));
+    }
+
+    @Test
+    void chunkThatIsSavedOnceIsEmbeddedBehindABacklog() {
+        saveDraftsBehindBacklog(1);
+
+        assertThat(cluster.embedder.embeddedTexts).contains("draft 0");
+    }
+
+    @Test
+    @ExpectedToFail("A chunk that replaces a pending one goes to the end of its workspace's embedding queue")
+    void repeatedlySavedChunkIsEmbeddedBehindABacklog() {
+        saveDraftsBehindBacklog(15);
+
+        assertThat(cluster.embedder.embeddedTexts)
+                .filteredOn(text -> text.startsWith("draft "))
+                .as("embedded revisions")
+                .isNotEmpty();
+    }
+
+    /** Keeps about 6 s of chunks queued for 30 s, and saves a draft at the start of the first {@code saveCount} periods of 2 s. */
+    private void saveDraftsBehindBacklog(int saveCount) {
+        cluster = new VectorCluster(
+                1,
+                Settings.DEFAULTS
+                        .with(VectorSettings.COALESCING_INTERVAL, "0s")
+                        .with(VectorSettings.MAX_CONCURRENT_EMBEDDER_CALLS, "1"));
+        cluster.embedder.latency = Duration.ofMillis(250);
+        int chunksPerPeriod = 8 * cluster.embedder.getMaxBatchInputs();
+        cluster.importDocuments("w", 3 * chunksPerPeriod, 1);
+        for (int period = 0; period < 15; period++) {
+            if (period < saveCount) {
+                saveDraft("draft " + period, 0);
+            }
+            for (int index = 0; index < chunksPerPeriod; index++) {
+                String documentId = "other-" + period + "-" + index;
+                cluster.log.putDocument("w", documentId, documentId);
+            }
+            cluster.runFor(2000);
+        }
+        // The queue has advanced to a chunk that was written 20 s after the first draft.
+        assertThat(cluster.embedder.embeddedTexts).contains("other-10-0");
     }
 
     private void saveUnheldDrafts() {
