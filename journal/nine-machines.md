@@ -13,3 +13,4 @@ Two more questions need other machines:
 
 4. Do the new stored formats survive real power losses? Killing a process keeps the page cache, so this needs three small machines whose unsynced writes are dropped, and one for the checker.
 5. Does one workspace of 60 million chunks serve 480 hybrid searches and 2,000 writes a second on 16 cores? A tenth of it passes on one machine, but the whole takes 250 GB of disk, which is 17 machines.
+6. Six of these machines do not carry 14,000 edits/s, so the answer to the second question shows only their overload. What does the loss of a zone cost at 7,000?
