@@ -68,7 +68,7 @@ had faster index kernels. A wrong guess was that the constant 55 s were the comp
 | Scale 1, first attempt | 505 writes refused in the first minute. A machine destroyed at 30 million chunks failed 36 searches and no write. Stopped there |
 | Second and third | No write refused. A text split on 2 cores raised the p99 to 770 ms, so row copies may now slow to 16 MiB/s. `CodeList.getSuffixStart` read an uninitialized posting. Stopped early |
 | Fourth | Cold gateways of 4 cores refused 413 writes in 20 s. Stopped |
-| Fifth, with gateways of 6 cores | [No failed write, p99 123 ms](../docs/performance.md#a-large-workspace), 16 vector shards. Of the failed searches, 144 were in the first 2 minutes and 29 at the destroyed machine, whose split was aborted and repeated after the repair. Text cut-overs waited minutes for postings until the text nodes got the fix. Stopped before recall and the audit |
+| Fifth, with gateways of 6 cores | [No failed write, p99 123 ms](runs/e4d6857.md#earlier-releases-at-60-million-chunks), 16 vector shards. Of the failed searches, 144 were in the first 2 minutes and 29 at the destroyed machine, whose split was aborted and repeated after the repair. Text cut-overs waited minutes for postings until the text nodes got the fix. Stopped before recall and the audit |
 | Default scale, one machine, after all changes, with eager postings | 40,085 writes refused in 97 s, with no idle CPU. Stopped. The previous release refused 504 in a whole run, on another machine |
 | The same with `--nodes all=3 --write-rate 500` | 3 writes refused, p99 466 ms, recall 0.987 and 0.983, and an audit without a difference |
 

@@ -4,7 +4,7 @@
 
 **Problem.** One workspace served 24,000 of 30,000 edits/s, and its edits became searchable after 27 s. The text replica's loop was the suspect.
 
-Six runs at `4d6e4fb7`, on an idle machine of 32 cores, sampled the lag of each shard. [Performance](../docs/performance.md#one-busy-workspace) has their figures, and [the recall](reduced-scans.md#recall-from-ten-samples) was a sampling error.
+Six runs at `4d6e4fb7`, on an idle machine of 32 cores, sampled the lag of each shard. [Performance](runs/e4d6857.md#one-busy-workspace) has their figures, and [the recall](reduced-scans.md#recall-from-ten-samples) was a sampling error.
 
 | Store | At 30,000 edits/s |
 |---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 An election hides a failed machine within a second. Most degraded time came later: from its return, and from machines that were slow
-without failing. [Performance](../docs/performance.md#failures) has the method.
+without failing. [Performance](runs/e4d6857.md#failures) has the method.
 
 ## Runs
 
