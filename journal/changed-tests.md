@@ -366,7 +366,7 @@ A second reader (a model), who wrote none of them, read these diffs.
 | `LogSplitFaultTest.damagedParent*` | Slightly narrower. The assertions need a report of the damage, which a deleted row cannot cause. That the deltas are deleted is known only from reading |
 | `RealReembeddingTest` | Weaker: five answers of 30 would have passed. It now requires 21, one below the measured 22, because quantization can swap the tenth hit |
 
-The entries from `AccessTermsTest` to `RoundIntervalTest` have had no second reader.
+The entries from `AccessTermsTest` to `RoundIntervalTest` were [reviewed later](#review-of-the-remaining-entries).
 
 ## Review of the changes after `caa3276e`
 
@@ -384,4 +384,27 @@ Another reader (a model), who wrote none of them, read the removed and changed a
 | `UnreachableNodeTest`, `RealReembeddingTest`, `ArchitectureTest` | Stricter |
 | `ContextSimulationTest`, `ReloadTest`, `PlannerTest`, `ReplicaSelectorTest`, the tests with a manual clock | As strict: renames and shared setup |
 
-That reader changed one assertion: `BackupSimulationTest.replacesTheObjects*` expects the new message of a verification, which now waits for the replacement. This has had no second reader.
+That reader changed one assertion: `BackupSimulationTest.replacesTheObjects*` expects the new message of a verification, which now waits for the replacement. The next section reviews it.
+
+## Review of the remaining entries
+
+A further reader (a model), who wrote none of them, read the diffs of `2542707a` and of the entries from `AccessTermsTest` to `RoundIntervalTest`. Only the first row rests on a run.
+
+| Test | Verdict |
+|---|---|
+| `BackupSimulationTest.replacesTheObjects*` | As strict. Only a successful replacement gives the new message. The test still flushes before it restores, and also passed once without that flush. The new `replacesMissingObjects*` changes the leader after the verification, so it does not cover the repeat of an interrupted one |
+| `AccessTermsTest` | As strict: the same sizes, allocation limit and comparison, on more kinds of filters |
+| `ConsoleTest`, `WorkerPoolTest`, `WorkerContinuationsTest`, `MemoryPlanTest`, `SlowTenantSimulationTest`, `AdminApiTest` | As strict or stricter. Every old case remains |
+| `ThreadLoadTest` | As strict. The interval is an input of its simulation, not an expected value |
+| `ApplyCostTest`, `DatabaseErasureTest` | As strict. The bounds are the same, and the latter still finds its marker in each kind of file before the erasure |
+| The log's `TestReplica`, `PartitionPropertyTest` | As strict. The omitted table is new, and the new step replaces two idle cases |
+| `QueryTermsTest`, `KeywordSearchApiTest` | As strict. The first asserts that the new pair collides |
+| `TermRunTest`, `ExactBm25` | As strict. The references follow the changed scoring, which the keyword packages document |
+| `KeywordIndexSimulationTest`, `PostingsDatabaseTest` | Stricter |
+| `TypingTest` | As strict. The counts are exact, the limit of 4.5 s is the same, and the first three saves must now be embedded at once |
+| `EmbedderFaultsTest.refusedChunk*` | As strict: the same check after each second, now with default settings |
+| `IndexConsistencyTest.rebuildSucceeds*` | As strict. Its erasure merges no segments, so the later merge still drops the earlier vector |
+| `RoundIntervalTest`, `EntryTriggerTest` | As strict. Both require exact values, for the same four intervals and for one more delay |
+| The three random fault tests | The same assertions. A third or a quarter of their seeds now run a busy schedule instead of their former idle one |
+| `TextDeltaSimulationTest` | Stricter. Its three seeds remain |
+| `LogServiceTest.logTimeIgnores*` | The same assertion in one more case. Because of the restarts, the busy case does not cover a follower that has also seen an idle leader |
