@@ -408,3 +408,8 @@ A further reader (a model), who wrote none of them, read the diffs of `2542707a`
 | The three random fault tests | The same assertions. A third or a quarter of their seeds now run a busy schedule instead of their former idle one |
 | `TextDeltaSimulationTest` | Stricter. Its three seeds remain |
 | `LogServiceTest.logTimeIgnores*` | The same assertion in one more case. Because of the restarts, the busy case does not cover a follower that has also seen an idle leader |
+
+## `RealEmbedderTest.recallMatchesBruteForce`
+
+Its three failing cases are now the methods `recallOf*`, because `@ExpectedToFail` has no effect on a parameterized test. Their arguments and assertions are unchanged.
+The change was compiled, but not run.

@@ -15,7 +15,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- The three recall cases of the opt-in `RealEmbedderTest` fail: a score is 0.021 from that of the whole chunk, against a limit of 0.01. The model truncates, so the cluster embeds long chunks
+- The cause of the known issue in the recall cases of `RealEmbedderTest` is unconfirmed. The model truncates, so the cluster embeds long chunks
   in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
 - If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
