@@ -228,3 +228,15 @@ A split or a compaction started 15 s after each previous one.
 
 Of 75,693 requests, 227 had an unknown outcome. All 42 checks that apply passed, including the audit of 91,773 documents by record, text, title and vector.
 `verify` was clean, no node logged corruption, and vector indexes were restored from their checkpoints.
+
+### After the last change of 0.2.0
+
+Five runs on new seeds, at once on 32 cores, checked `b6025ec2`. No product code has changed since. None had a violation.
+
+| Seed | Cluster and faults | Requests | Checks passed |
+|---|---|---|---|
+| 5574131 | Six nodes in three zones, network cuts, a change of model, a restore of the cluster | 24,367 | 48 |
+| 5574132 | Three zones with TLS, network cuts, and the timing checks | 28,116 | 51 |
+| 5574133 | Floods, 10,000 small workspaces, changes of model | 28,138 | 49 |
+| 5574134 | Eleven nodes with separate roles, pauses of 40 s, changes of model | 32,146 | 49 |
+| 5574135 | Five nodes, flipped bits, three restarts of all, a restore of the cluster | 31,702 | 47 |

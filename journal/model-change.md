@@ -51,6 +51,9 @@ That one run had `--duration 60s`. Its last line, with the violation count, was 
 and the model-labelled questions with their page in the first 10 hits went from 4 to 22 of 30. With whole pages, the first scores after the switch were up to 0.11 off.
 The likely cause is that chunks above the model's 128 tokens are embedded in parts, which the expected scores ignored.
 
+On `b6025ec2`, `scenario reembed --scale 1 --dimensions 64 --paragraph-bytes 200 --duration 60s --set node.memory=2500MiB` passed at 100 writes/s, beside five other clusters on 32 cores.
+It changed 2.0 million chunks in 209 s, through a split, two kills and a pause. No write got 429, edits were searchable after 2.9 s at p99, `verify` was clean, and 295,024 operations had no violation.
+
 ## What remains
 
 - A large workspace has two indexes until its switch. The new one can evict the residual plane of a serving one, or a serving index of less than half its size. Nothing checks that memory at the start.
