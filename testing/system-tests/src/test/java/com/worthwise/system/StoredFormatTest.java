@@ -28,7 +28,7 @@ class StoredFormatTest {
         List<String> currentLines = new ArrayList<>();
         SoftAssertions assertions = new SoftAssertions();
         for (StoredFormat format : StoredFormat.values()) {
-            String prefix = format.getName() + " " + format.getCurrentVersion();
+            String prefix = format.getName() + " " + format.getNewestVersion();
             List<String> current = new ArrayList<>(List.of(prefix));
             FormatDescriptions.describeFormat(format.getName())
                     .forEach(line -> current.add(prefix + " " + line.strip()));
@@ -41,7 +41,7 @@ class StoredFormatTest {
             }
             int releasedVersion = Integer.parseInt(released.getFirst().split(" ", -1)[1]);
             format.checkReadable(releasedVersion, "the last release");
-            if (releasedVersion == format.getCurrentVersion()) {
+            if (releasedVersion == format.getNewestVersion()) {
                 assertions
                         .assertThat(current)
                         .as("%s changed: raise its version in StoredFormat, and give rows a RowMigration", format)

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 public final class ClusterVersion {
     /** The versions at which this release runs. {@code ClusterVersionTest} records what each consists of. */
-    public static final Range SUPPORTED = new Range(4, 4);
+    public static final Range SUPPORTED = new Range(4, 5);
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private Consumer<State> writer = _ -> {};
@@ -42,6 +42,11 @@ public final class ClusterVersion {
 
     public State getState() {
         return state;
+    }
+
+    /** Returns true if this node may store and send what {@code version} introduced. Other nodes activate it at other times. */
+    public boolean isActive(int version) {
+        return state.active() >= version;
     }
 
     /** {@code stateWriter} makes each later state durable before it takes effect. */
