@@ -23,6 +23,7 @@ public final class CopyPlan {
             rangeEnds.addAll(parsed.getNextRangeEndsList());
             sourceIndex = parsed.getSourcePosition().getAppliedIndex();
             sourceVersion = parsed.getSourcePosition().getAppliedVersion();
+            rangeEnds.removeIf(end -> end > sourceVersion);
         }
     }
 

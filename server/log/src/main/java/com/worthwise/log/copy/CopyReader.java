@@ -46,6 +46,7 @@ public final class CopyReader {
     private final PartitionReader reader;
     private final CopyCursor cursor;
     private final boolean damaged;
+    private final PositionRow position;
     private final CopyBatch.Builder batch = CopyBatch.newBuilder();
     private final Map<ByteString, CopyBatch.Workspace.Builder> workspaces = new HashMap<>();
     private int batchBytes;
@@ -59,6 +60,7 @@ public final class CopyReader {
         this.cursor = cursor;
         this.damaged = damaged;
         reader = new PartitionReader(snapshot);
+        position = reader.readPosition();
     }
 
     /** Returns the batch for {@code request}. Unless the database is known to be {@code damaged}, a corrupt row throws. */
@@ -80,7 +82,6 @@ public final class CopyReader {
     }
 
     private CopyBatch createBatch() {
-        PositionRow position = reader.readPosition();
         boolean hasChanges = position.getAppliedVersion() > cursor.getAfterVersion();
         // A damaged database never catches up, and can have the only intact copy of a part of the index.
         boolean useful = StateCopy.canFinishCopy(position, cursor) || (damaged && hasChanges);
@@ -103,8 +104,7 @@ public final class CopyReader {
     /** A range has fewer entries than this response, because one that does not fit costs a further round trip. */
     private void addNextRangeEnds() {
         int rangeEntryCount = Math.max(1, entryCount * 3 / 4);
-        try (DatabaseReader.Cursor index = snapshot.openCursor(
-                LogTables.CHANGES, LogTables.encodeLong(batch.getThroughVersion() + 1), LogTables.UNBOUNDED)) {
+        try (DatabaseReader.Cursor index = openIndex(batch.getThroughVersion())) {
             for (int count = 1; batch.getNextRangeEndsCount() < MAX_RANGE_COUNT && index.advance(); count++) {
                 if (count % rangeEntryCount == 0) {
                     batch.addNextRangeEnds(LogTables.decodeLong(index.getKey()));
@@ -113,10 +113,20 @@ public final class CopyReader {
         }
     }
 
+    /**
+     * Opens the applied entries after {@code afterVersion}. While a partition loads a backup, the index has later ones: each block
+     * has the last row of its workspaces, with their later openings and deletions.
+     */
+    private DatabaseReader.Cursor openIndex(long afterVersion) {
+        return snapshot.openCursor(
+                LogTables.CHANGES,
+                LogTables.encodeLong(afterVersion + 1),
+                LogTables.encodeLong(position.getAppliedVersion() + 1));
+    }
+
     /** Returns true if the batch reaches the end of the change index. */
     private boolean addChanges(KeyRange range) {
-        try (DatabaseReader.Cursor index = snapshot.openCursor(
-                LogTables.CHANGES, LogTables.encodeLong(cursor.getAfterVersion() + 1), LogTables.UNBOUNDED)) {
+        try (DatabaseReader.Cursor index = openIndex(cursor.getAfterVersion())) {
             while (index.advance()) {
                 byte[] value = index.getValue();
                 if (!addEntry(
@@ -144,7 +154,7 @@ public final class CopyReader {
                 snapshot.openCursor(LogTables.ROWS, LogTables.UNBOUNDED, LogTables.UNBOUNDED)) {
             while (rows.advance()) {
                 for (IndexEntry entry : listEntries(UnsafeByteOperations.unsafeWrap(rows.getKey()), rows.getValue())) {
-                    if (entry.version() > cursor.getAfterVersion()) {
+                    if (entry.version() > cursor.getAfterVersion() && entry.version() <= position.getAppliedVersion()) {
                         entries.put(entry.version(), entry);
                     }
                     if (entries.size() > MAX_ENTRY_COUNT + 1) {

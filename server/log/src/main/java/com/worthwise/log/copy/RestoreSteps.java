@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 
 /**
  * Applies one {@link RestoreStep}, deterministically. Loaded blocks are in version order, so the applied version follows them
- * and a state copy works during a load. Each step is one write batch.
+ * and a state copy works during a load. Only the rows of workspaces can be ahead of it, and a later block repeats those. Each step is one write batch.
  */
 public final class RestoreSteps {
     private final DatabaseReader database;

@@ -146,7 +146,8 @@ public final class StateCopy {
     private static CopyCursor advanceCursor(CopyCursor cursor, CopyBatch copied) {
         PositionRow source = copied.getSourcePosition();
         return cursor.toBuilder()
-                .setAfterVersion(copied.getThroughVersion())
+                // A source with cluster version 4 that loads a backup can cover versions that it has not loaded yet.
+                .setAfterVersion(Math.min(copied.getThroughVersion(), source.getAppliedVersion()))
                 .setReplayCheckIndex(Math.max(cursor.getReplayCheckIndex(), source.getReplayCheckIndex()))
                 .setMinSourceIndex(Math.max(
                         cursor.getMinSourceIndex(), Math.max(source.getAppliedIndex(), copied.getRepairIndex())))
