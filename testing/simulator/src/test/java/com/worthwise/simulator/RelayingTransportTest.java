@@ -77,6 +77,19 @@ final class RelayingTransportTest {
         assertThat(countRelayedPeers()).isZero();
     }
 
+    /** The empty string also marks the direct route. */
+    @Test
+    void callToAnEmptyAddressOnlyFails() {
+        SimulatedNode node = simulation.startNode("single:1", Settings.DEFAULTS);
+        node.getTransport().startRelaying(node, List::of);
+        CompletableFuture<StringValue> call =
+                node.getTransport().call("", ECHO, StringValue.of("call"), Duration.ofSeconds(1));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(call).isCompletedExceptionally();
+        assertThat(simulation.findRunningNode("single:1")).isSameAs(node);
+    }
+
     private SimulatedNode startNode(String address) {
         SimulatedNode node = simulation.startNode(address, Settings.DEFAULTS);
         node.getTransport().startRelaying(node, () -> RELAY_ADDRESSES);

@@ -141,6 +141,10 @@ public final class BackupContext {
     /** Runs {@code job} on the node at {@code address}. {@code progress} gets the bytes that it has processed so far. */
     public CompletableFuture<BackupJobStatus> runJob(
             Bucket bucket, String address, BackupJob.Builder job, LongConsumer progress) {
+        if (address.isEmpty()) {
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcStatus.NOT_LEADER, "the address of the partition's leader is not known yet"));
+        }
         Tasks tasks = bucket.tasks();
         BackupJob request =
                 job.setJobId(tasks.generateId()).setUrl(bucket.url().toString()).build();

@@ -109,13 +109,13 @@ final class LinkMonitor {
         }
         link.searching = true;
         int failedMask = link.failedMask;
-        List<String> routes = new ArrayList<>(List.of(""));
-        routes.addAll(link.relayAddress.isEmpty() ? relaySource.get() : List.of(link.relayAddress));
+        List<String> routes =
+                new ArrayList<>(link.relayAddress.isEmpty() ? relaySource.get() : List.of(link.relayAddress));
         routes.removeAll(List.of(link.address, environment.getAddress()));
         // Peers start at different relays, so that those share the traffic.
         Collections.rotate(
-                routes.subList(1, routes.size()),
-                link.address.hashCode() + environment.getAddress().hashCode());
+                routes, link.address.hashCode() + environment.getAddress().hashCode());
+        routes.addFirst("");
         Futures.collectResults(routes.stream()
                         .map(route -> testRoute(route, link, failedMask))
                         .toList())
