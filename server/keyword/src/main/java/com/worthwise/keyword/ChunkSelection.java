@@ -62,12 +62,14 @@ final class ChunkSelection {
     }
 
     /** Returns the key that a further chunk must exceed. */
-    long getMinKey() {
+    private long getMinKey() {
         return isFull() ? keys.getLong(capacity - 1) : 0;
     }
 
-    long[] listKeys() {
-        return keys.toLongArray();
+    /** Forgets the checks so far, after the chunks that the storage rejects have been excluded from the scans. */
+    void resetEstimate() {
+        checkedCount = 1;
+        selectedCount = 1;
     }
 
     /** Estimates how many chunks the storage must check to select one. */

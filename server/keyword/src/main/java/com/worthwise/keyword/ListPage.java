@@ -24,6 +24,8 @@ final class ListPage {
     /** A page ends with the first window that gives it this many postings. */
     static final int TARGET_POSTING_COUNT = 24_576;
 
+    /** A term is common if it is in more than the chunks divided by this. */
+    private static final int COMMON_TERM_DIVISOR = 32;
     /** Buckets have from this many postings to twice as many, on average, if the term is common. */
     private static final int MIN_BUCKET_POSTING_COUNT = 16;
     /** The same for other terms. Those are scanned, and the end of each bucket is a mispredicted branch. */
@@ -132,6 +134,30 @@ final class ListPage {
             }
         }
 
+        /** Like {@link #addScores}, for the chunks that have passed the threshold of {@code window}. */
+        void addPassedScores(int windowStart, ScoreWindow window) {
+            int lowMask = (1 << lowBitCount) - 1;
+            for (int index = 0; index < window.getPassedCount(); index++) {
+                int offset = window.getPassedOffset(index);
+                int bucket = (windowStart + offset - firstOrdinal) >>> lowBitCount;
+                if (bucket >= bucketCount) {
+                    continue;
+                }
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucketsOffset + bucket * Character.BYTES);
+                int start = (char) bounds;
+                int count = (bounds >>> Character.SIZE) - start;
+                // The masks replace branches, which would be mispredicted.
+                for (int remainder = count; remainder > 1; remainder -= remainder >>> 1) {
+                    int half = remainder >>> 1;
+                    int middle = (int) Bytes.getBits(bytes, (start + half) * postingBits);
+                    start += half & ~(((offset & lowMask) - (middle & lowMask)) >> 31);
+                }
+                int posting = (int) Bytes.getBits(bytes, start * postingBits);
+                int found = ((((posting ^ offset) & lowMask) - 1) & -count) >> 31;
+                window.margins[offset] -= scores[(posting >>> lowBitCount) & (scores.length - 1)] & found;
+            }
+        }
+
         private void addBucket(int start, int end, int highBits, ScoreWindow window) {
             byte[] postings = bytes;
             int[] impactScores = scores;
@@ -210,7 +236,7 @@ final class ListPage {
             }
             int firstOrdinal = getWindowStart(postings.ordinals[0]);
             int span = postings.ordinals[postings.count - 1] - firstOrdinal + 1;
-            long bucketPostingCount = postings.count > span / BestChunkFinder.COMMON_TERM_DIVISOR
+            long bucketPostingCount = postings.count > span / COMMON_TERM_DIVISOR
                     ? MIN_BUCKET_POSTING_COUNT
                     : MIN_SCANNED_BUCKET_POSTING_COUNT;
             int lowBitCount = Math.min(WINDOW_BITS, Bytes.countBits(bucketPostingCount * span / postings.count));

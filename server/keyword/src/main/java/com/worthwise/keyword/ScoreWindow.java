@@ -33,14 +33,44 @@ final class ScoreWindow {
         }
     }
 
-    /** Offers {@code pool} the chunks that passed the threshold and whose ordinals are {@code allowed}. */
-    void offerChunks(int windowStart, IntPredicate allowed, int firstChunkNumber, ChunkPool pool) {
+    int getPassedCount() {
+        return passedCount;
+    }
+
+    /** Returns the offset in the window of a chunk that has passed. They are in no order. */
+    int getPassedOffset(int index) {
+        return passedOffsets[index];
+    }
+
+    /** Keeps the passed chunks whose ordinals are {@code allowed}. */
+    void retainAllowedChunks(int windowStart, IntPredicate allowed) {
+        int keptCount = 0;
+        for (int index = 0; index < passedCount; index++) {
+            passedOffsets[keptCount] = passedOffsets[index];
+            keptCount += allowed.test(windowStart + passedOffsets[index]) ? 1 : 0;
+        }
+        passedCount = keptCount;
+    }
+
+    /** Keeps the passed chunks whose sum exceeds {@code minScore}. */
+    void retainChunksAbove(int minScore) {
+        int maxMargin = threshold - minScore;
+        int keptCount = 0;
+        for (int index = 0; index < passedCount; index++) {
+            char offset = passedOffsets[index];
+            passedOffsets[keptCount] = offset;
+            // A branch would be mispredicted.
+            keptCount += (margins[offset] - maxMargin) >>> 31;
+        }
+        passedCount = keptCount;
+    }
+
+    /** Offers {@code pool} the passed chunks. The window starts at {@code firstChunkNumber}. */
+    void offerChunks(int firstChunkNumber, ChunkPool pool) {
         for (int index = 0; index < passedCount; index++) {
             int offset = passedOffsets[index];
-            if (allowed.test(windowStart + offset)) {
-                pool.offerChunk(threshold - margins[offset], firstChunkNumber + windowStart + offset);
-            }
+            pool.offerChunk(threshold - margins[offset], firstChunkNumber + offset);
         }
-        pool.updateThreshold(firstChunkNumber + windowStart + margins.length);
+        pool.updateThreshold(firstChunkNumber + margins.length);
     }
 }

@@ -27,6 +27,11 @@ public interface SearchStorage {
      */
     BitSet selectAllChunks(int sourceIndex);
 
+    /** Returns true if the search must return the best chunks so far, because its time is ending. The storage then reports it as incomplete. */
+    default boolean mustStopScan() {
+        return false;
+    }
+
     /** Returns the number of chunks in the sources for which {@link #selectIndexedChunks} has an index. */
     default long countIndexedChunks() {
         return 0;

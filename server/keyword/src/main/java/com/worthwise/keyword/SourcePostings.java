@@ -108,9 +108,10 @@ final class SourcePostings {
 
     /**
      * Offers {@code pool} the allowed chunks that have any of {@code termIndexes}, with the sum of those terms' scores. With
-     * {@code includesAllAllowed}, the other allowed chunks match too, and every sum is 1 higher.
+     * {@code includesAllAllowed}, the other allowed chunks match too, and every sum is 1 higher. {@code termIndexes} are in descending weight.
      */
-    void collectChunks(int[] termIndexes, TermWeights weights, boolean includesAllAllowed, ChunkPool pool) {
+    void collectChunks(
+            int[] termIndexes, TermWeights weights, boolean includesAllAllowed, ChunkPool pool, WindowScanner scanner) {
         long postingCount = 0;
         for (int termIndex : termIndexes) {
             postingCount += getPostingCount(termIndex);
@@ -129,12 +130,12 @@ final class SourcePostings {
                 }
             }
         } else if (postingCount > 0) {
-            scanWindows(termIndexes, weights, pool);
+            scanWindows(termIndexes, scanner);
         }
     }
 
     /** Returns the sum of the scores of {@code termIndexes} for each of the ascending {@code ordinals}. */
-    int[] computeScores(int[] termIndexes, TermWeights weights, int[] ordinals) {
+    private int[] computeScores(int[] termIndexes, TermWeights weights, int[] ordinals) {
         int[] scores = new int[ordinals.length];
         findImpacts(termIndexes, ordinals, (termIndex, impacts, start, end) -> {
             for (int index = start; index < end; index++) {
@@ -149,24 +150,14 @@ final class SourcePostings {
                 && (deadChunks == null || !deadChunks.get(ordinal));
     }
 
-    private void scanWindows(int[] termIndexes, TermWeights weights, ChunkPool pool) {
-        List<TermList> scannedLists = new ArrayList<>(termIndexes.length);
-        for (int termIndex : termIndexes) {
-            TermList list = lists[termIndex];
-            if (list != null) {
-                list.startScan(weights, termIndex);
-                scannedLists.add(list);
-            }
-        }
-        ScoreWindow window = new ScoreWindow(chunkCount);
+    private void scanWindows(int[] termIndexes, WindowScanner scanner) {
+        scanner.startSource(lists, termIndexes, chunkCount);
         IntPredicate allowed = this::isAllowed;
-        visitSlices(termIndexes, (_, _) -> true, (startOrdinal, endOrdinal) -> {
-            for (int windowStart = startOrdinal; windowStart < endOrdinal; windowStart += ListPage.WINDOW_SIZE) {
-                window.startWindow(pool.getThreshold());
-                for (TermList list : scannedLists) {
-                    list.addScores(windowStart, window);
-                }
-                window.offerChunks(windowStart, allowed, firstChunkNumber, pool);
+        visitSlices(termIndexes, (_, _) -> !scanner.isStopped(), (startOrdinal, endOrdinal) -> {
+            for (int windowStart = startOrdinal;
+                    windowStart < endOrdinal && !scanner.isStopped();
+                    windowStart += ListPage.WINDOW_SIZE) {
+                scanner.scanWindow(windowStart, allowed, firstChunkNumber);
             }
         });
     }

@@ -16,8 +16,11 @@ sealed interface TermList {
     /** Starts a scan from the first window. */
     void startScan(TermWeights weights, int termIndex);
 
-    /** Adds the postings of the next window of the scan. */
+    /** Adds the postings of a window. The windows of a scan ascend, and it can omit some. */
     void addScores(int windowStart, ScoreWindow window);
+
+    /** Like {@link #addScores}, but it looks up only the chunks that have passed the threshold of {@code window}. */
+    void addPassedScores(int windowStart, ScoreWindow window);
 
     /** Sets each of {@code impacts} from {@code start} to {@code end} to that of the ascending {@code ordinals}, or to 0. */
     void findImpacts(int[] ordinals, int start, int end, char[] impacts);
@@ -27,8 +30,10 @@ sealed interface TermList {
         private final int count;
         private final Supplier<Postings> decoder;
         private @Nullable Postings decoded;
-        private int[] scores = {};
-        private int nextIndex;
+        private @Nullable TermWeights weights;
+        private int termIndex;
+        /** By posting. The first window that is scanned computes them. */
+        private int @Nullable [] scores;
 
         Decoded(Postings postings) {
             this(postings.count, () -> postings);
@@ -60,18 +65,36 @@ sealed interface TermList {
 
         @Override
         public void startScan(TermWeights weights, int termIndex) {
-            scores = weights.computeScores(termIndex, getPostings().impacts, count);
-            nextIndex = 0;
+            this.weights = weights;
+            this.termIndex = termIndex;
         }
 
         @Override
         public void addScores(int windowStart, ScoreWindow window) {
             Postings postings = getPostings();
-            int index = nextIndex;
-            for (; index < postings.count && postings.ordinals[index] - windowStart < ListPage.WINDOW_SIZE; index++) {
-                window.addScore(window.margins, postings.ordinals[index] - windowStart, scores[index]);
+            if (scores == null) {
+                scores = Objects.requireNonNull(weights).computeScores(termIndex, postings.impacts, count);
             }
-            nextIndex = index;
+            int[] postingScores = scores;
+            int found = Arrays.binarySearch(postings.ordinals, 0, count, windowStart);
+            for (int index = found < 0 ? -found - 1 : found;
+                    index < count && postings.ordinals[index] - windowStart < ListPage.WINDOW_SIZE;
+                    index++) {
+                window.addScore(window.margins, postings.ordinals[index] - windowStart, postingScores[index]);
+            }
+        }
+
+        @Override
+        public void addPassedScores(int windowStart, ScoreWindow window) {
+            Postings postings = getPostings();
+            for (int index = 0; index < window.getPassedCount(); index++) {
+                int offset = window.getPassedOffset(index);
+                int found = Arrays.binarySearch(postings.ordinals, 0, count, windowStart + offset);
+                if (found >= 0) {
+                    window.margins[offset] -=
+                            Objects.requireNonNull(weights).computeScore(termIndex, postings.impacts[found]);
+                }
+            }
         }
 
         @Override
@@ -161,11 +184,23 @@ sealed interface TermList {
 
         @Override
         public void addScores(int windowStart, ScoreWindow window) {
+            advanceScan(windowStart).addScores(windowStart, window);
+        }
+
+        @Override
+        public void addPassedScores(int windowStart, ScoreWindow window) {
+            advanceScan(windowStart).addPassedScores(windowStart, window);
+        }
+
+        private ListPage.Scan advanceScan(int windowStart) {
             ListPage.Scan pageScan = Objects.requireNonNull(scan);
             if (firstOrdinals[scannedPageIndex + 1] <= windowStart) {
-                pageScan.startPage(getPage(++scannedPageIndex));
+                do {
+                    scannedPageIndex++;
+                } while (firstOrdinals[scannedPageIndex + 1] <= windowStart);
+                pageScan.startPage(getPage(scannedPageIndex));
             }
-            pageScan.addScores(windowStart, window);
+            return pageScan;
         }
 
         @Override

@@ -71,8 +71,8 @@ public final class TermSearch {
     }
 
     /**
-     * Returns the best {@code count} selected chunks that match the request, in descending score, or all if there are fewer. The scores
-     * are exact. {@link BestChunkFinder} says when a better chunk can be missing.
+     * Returns the best {@code count} selected chunks that match the request, in descending score, or all if there are fewer. A better
+     * chunk can be missing only after {@link SearchStorage#mustStopScan} has returned true.
      */
     public List<ScoredChunk> findChunks(KeywordStatistics statistics, int count) {
         if (count == 0) {

@@ -18,20 +18,17 @@
  *
  * <h2>Search</h2>
  *
- * <p>A search scans all postings of its terms if they have up to 100,000, if it is {@code exact}, or if every term is
- * in over 1/16 of the chunks. Any other search takes these steps, in {@link BestChunkFinder}:
+ * <p>A search returns the best chunks, or reports that its time ended first. {@link BestChunkFinder} takes these steps:
  *
  * <ol>
- *   <li>It samples the filter on the first documents. If the filter passes fewer than about 32,768 chunks, or 128 for
- *       each result if all terms lead, it is evaluated for all documents.
- *   <li>It sums the scores of the terms that are in at most 1/32 of the chunks, the rarest first and up to 4 million
- *       postings, in windows of 8,192 chunks.
- *   <li>It looks up the other terms for the best 256 chunks, or for that many divided by the filter's share. It doubles
- *       that number until the lower half adds at most 7% of the results.
- *   <li>It starts again with more terms in step 2, if a chunk without any of those terms could be a result.
+ *   <li>If its terms have over 100,000 postings, it samples the filter on the first documents. If the filter passes
+ *       few chunks, it is evaluated for all documents.
+ *   <li>It collects the highest scores, in windows of 8,192 chunks. Unless the search is {@code exact},
+ *       {@link WindowScanner} omits the postings that an upper bound shows to be irrelevant.
+ *   <li>It checks those chunks against the filter in descending score, and repeats step 2 below them if too few pass.
  * </ol>
  *
- * <p>The scores are exact, but a better chunk can be missed. The words of {@code phrases} are intersected first, and
+ * <p>The words of {@code phrases} are intersected first, and
  * the gateway checks the text in the order of the scores. {@code TermRunBenchmark}, in the tests of the module
  * {@code testkit}, measures runs in memory.
  */

@@ -20,6 +20,7 @@ final class MemoryStorage implements SearchStorage {
     long readBytes;
     long checkedCount;
     int fullCheckCount;
+    boolean stopsScan;
 
     record StoredRun(ByteBuffer bytes, TermRun run) {
         static StoredRun writeRun(Function<RunOutput, RunSize> writer) {
@@ -73,6 +74,11 @@ final class MemoryStorage implements SearchStorage {
         fullCheckCount++;
         return toBitSet(IntStream.range(0, runs.apply(sourceIndex).run().getChunkCount())
                 .filter(ordinal -> filter.test(sourceIndex, ordinal)));
+    }
+
+    @Override
+    public boolean mustStopScan() {
+        return stopsScan;
     }
 
     static BitSet toBitSet(IntStream indexes) {

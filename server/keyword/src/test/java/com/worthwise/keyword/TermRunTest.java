@@ -123,7 +123,7 @@ class TermRunTest {
     }
 
     @Test
-    void searchThatSkipsFrequentTermsKeepsItsRecallAndExactScores() {
+    void searchThatSkipsFrequentTermsEqualsAPlainScan() {
         SplittableRandom random = new SplittableRandom(1);
         List<Layer> layers = List.of(
                 Layer.writeLayer(createChunks(60_000, 40, 300, random)),
@@ -138,7 +138,43 @@ class TermRunTest {
                         random))
                 .average()
                 .orElseThrow();
-        assertThat(recall).isGreaterThanOrEqualTo(0.98);
+        assertThat(recall).isOne();
+    }
+
+    /** The two words have over 100,000 postings. The best chunks have both, and are the worst ones of each word by itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 40})
+    void searchFindsTheFewChunksWithWordsThatSeldomOccurTogether(int rareWordInterval) {
+        SplittableRandom random = new SplittableRandom(rareWordInterval);
+        List<Chunk> chunks = IntStream.range(0, 220_000)
+                .mapToObj(ordinal -> ordinal % 2003 == 0
+                        ? new int[] {0, 1, 2, 3, 4}
+                        : new int[] {ordinal % rareWordInterval == 0 ? 0 : 1 + random.nextInt(2), 5, 6, 7})
+                .map(words -> new Chunk(words, random.nextDouble()))
+                .toList();
+        List<Layer> layers = List.of(Layer.writeLayer(chunks));
+        for (int query = 0; query < 8; query++) {
+            assertThat(measureRecall(layers, new int[] {0, 1}, true, random)).isOne();
+        }
+    }
+
+    @Test
+    void scanThatMustStopReturnsTheBestChunksSoFar() {
+        Layer layer = Layer.writeLayer(IntStream.range(0, 140_000)
+                .mapToObj(ordinal -> new Chunk(ordinal % 70_000 == 69_999 ? new int[] {0, 0} : new int[] {0, 1}, 0))
+                .toList());
+        for (boolean stopsScan : new boolean[] {false, true}) {
+            MemoryStorage storage = new MemoryStorage(_ -> layer.stored, (_, _) -> true);
+            storage.stopsScan = stopsScan;
+            TermSearch search = new TermSearch(
+                    createRequest(new int[] {0}).build(),
+                    List.of(new ChunkSource.Run(layer.stored.run(), null)),
+                    storage);
+
+            assertThat(search.findChunks(search.computeStatistics(), 2))
+                    .extracting(ScoredChunk::ordinal)
+                    .containsExactly(69_999, stopsScan ? 0 : 139_999);
+        }
     }
 
     @Test

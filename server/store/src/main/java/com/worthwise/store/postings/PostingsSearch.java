@@ -42,7 +42,8 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     private @Nullable IndexedChunkSelector indexedSelector;
     private SectionReader termPages;
     private long examinedCount;
-    private boolean incomplete;
+    private boolean selectionStopped;
+    private boolean scanStopped;
 
     PostingsSearch(
             PostingsContext context,
@@ -89,7 +90,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
                     .setScore(chunk.score()));
         }
         return response.setExhausted(response.getCandidatesCount() < request.getCandidateCount())
-                .setIncomplete(incomplete);
+                .setIncomplete(selectionStopped || scanStopped);
     }
 
     @Override
@@ -147,6 +148,12 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         return searched;
     }
 
+    @Override
+    public boolean mustStopScan() {
+        scanStopped |= deadline.isNear();
+        return scanStopped;
+    }
+
     /** A small workspace has all its pages in memory, and a list of documents limits the pages that a search reads. */
     @Override
     public long countIndexedChunks() {
@@ -172,8 +179,8 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     /** Only a search that has rejected chunks stops early. */
     private boolean mustStop() {
         deadline.requireNotExpired();
-        incomplete |=
+        selectionStopped |=
                 examinedCount > Math.max(MAX_SELECTION_COUNT, 2L * request.getCandidateCount()) && deadline.isNear();
-        return incomplete;
+        return selectionStopped;
     }
 }
