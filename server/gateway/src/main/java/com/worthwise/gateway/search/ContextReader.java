@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A context is text of the hit's version. If the text store has replaced that version meanwhile, it returns its newer row,
  * which it has checked against the readers and the filter, and all hits of the document move to that row. A hit whose chunk
  * is gone, or that matched only through a replaced title, is removed, and the search replaces it like any outdated candidate.
+ * The store returns nothing for a document whose contexts have outgrown the response, as it does for one that is now hidden.
  */
 final class ContextReader {
     private static final int MAX_CONTEXT_BYTES = 32 << 20;
@@ -55,6 +56,7 @@ final class ContextReader {
     // Guarded by this object, because the shards answer concurrently.
     private final Map<Candidate, Hit> completedHits = new HashMap<>();
     private final List<Freshness> freshnessLimits = new ArrayList<>();
+    private boolean hasUnreadDocument;
 
     /** The hits of one document. They can have different versions after an earlier call has moved some of them. */
     private record Document(ByteString key, List<Hit> hits) {}
@@ -69,6 +71,11 @@ final class ContextReader {
     /** Returns the freshness of each text shard that lagged or failed at the cost of a hit. */
     synchronized List<Freshness> getFreshnessLimits() {
         return List.copyOf(freshnessLimits);
+    }
+
+    /** Returns true if hits were removed although their chunks may still match, because the store returned nothing for their document. */
+    synchronized boolean hasUnreadDocument() {
+        return hasUnreadDocument;
     }
 
     /** The result is true if hits were removed that the search should replace. Otherwise each of the best hits has a context. */
@@ -188,6 +195,7 @@ final class ContextReader {
         for (int index = 0; response != null && index < response.getDocumentsCount(); index++) {
             GetContextsResponse.Document contexts = response.getDocuments(index);
             List<Hit> hits = documents.get(index).hits;
+            hasUnreadDocument |= contexts.getContextsCount() < hits.size();
             long servedVersion = contexts.hasNewerRow()
                     ? contexts.getNewerRow().getVersion()
                     : request.getDocuments(index).getVersion();

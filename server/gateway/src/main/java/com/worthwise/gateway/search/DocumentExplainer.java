@@ -137,7 +137,7 @@ public final class DocumentExplainer {
         } else if (!matcher.matchesAttributes(document.getHeader().getAttributesList())) {
             reason = Reason.FILTER;
             detail = "the document's attributes fail filter";
-        } else if (!matchesPhrases(query, document)) {
+        } else if (!matchesPhrases(query, key, document)) {
             reason = Reason.FILTER;
             detail = "no chunk of the document, with its title, has all of phrases";
         } else if (version > result.freshness().searchableVersion()
@@ -173,16 +173,16 @@ public final class DocumentExplainer {
         return stored.getTombstoneVersion() > 0 ? "the document was deleted" : "the document does not exist";
     }
 
-    private static boolean matchesPhrases(SearchQuery query, Change document) {
+    private static boolean matchesPhrases(SearchQuery query, ByteString key, Change document) {
         Phrases phrases = query.getPhrases();
         if (phrases == null) {
             return true;
         }
         String title = document.getHeader().getTitle();
         DocumentText text = DocumentText.fromChange(document);
-        return phrases.matchesChunk(title, ByteString.EMPTY)
+        return phrases.matchesChunk(key, title, ByteString.EMPTY)
                 || IntStream.range(0, text.getChunks().getChunkCount())
-                        .anyMatch(index ->
-                                phrases.matchesChunk(title, UnsafeByteOperations.unsafeWrap(text.readChunk(index))));
+                        .anyMatch(index -> phrases.matchesChunk(
+                                key, title, UnsafeByteOperations.unsafeWrap(text.readChunk(index))));
     }
 }

@@ -17,6 +17,8 @@ final class HitList {
     private final List<Hit> hits = new ArrayList<>();
     private final Map<ByteString, Integer> hitCountsByDocument = new HashMap<>();
 
+    private boolean hasReopenedDocument;
+
     HitList(int maxHitsPerDocument) {
         this.maxHitsPerDocument = maxHitsPerDocument;
     }
@@ -31,6 +33,11 @@ final class HitList {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns true if a document has lost a hit after it was full, so that its other candidates may have been discarded. */
+    boolean hasReopenedDocument() {
+        return hasReopenedDocument;
+    }
+
     /** Ignores {@code hit} if its document is full, so add the better hits first. */
     void addHit(Hit hit) {
         ByteString documentKey = hit.candidate().getDocumentKey();
@@ -43,6 +50,7 @@ final class HitList {
     /** Replaces each hit with the result of {@code mapper}, and removes it if that is null. */
     void replaceHits(Function<Hit, @Nullable Hit> mapper) {
         List<Hit> previousHits = List.copyOf(hits);
+        Set<ByteString> fullDocuments = listFullDocuments();
         hits.clear();
         hitCountsByDocument.clear();
         for (Hit previous : previousHits) {
@@ -51,6 +59,7 @@ final class HitList {
                 addHit(hit);
             }
         }
+        hasReopenedDocument |= !fullDocuments.stream().allMatch(this::isDocumentFull);
     }
 
     int getHitCount() {

@@ -317,7 +317,7 @@ public final class SearchApi {
                         searchContext,
                         workspaceKey,
                         deadlineMillis,
-                        plan -> new SearchExecution(plan, query, createRanking.apply(plan), deadlineMillis).start())
+                        plan -> new SearchExecution(plan, query, createRanking, deadlineMillis).start())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         earlierResult == null || QueryModels.isMismatch(failure)
                                 ? failure

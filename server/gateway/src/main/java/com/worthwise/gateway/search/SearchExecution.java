@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,15 @@ final class SearchExecution {
     /** A replica that is this far behind is compared with its peers in the background. */
     private static final long SUSPICIOUS_LAG_MILLIS = 500;
 
+    /** The most executions of a search whose documents keep changing before their contexts are read. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
     private final ShardPlan plan;
     private final SearchContext context;
     private final SearchQuery query;
+    private final Function<ShardPlan, Ranking> createRanking;
     private final Ranking ranking;
+    private final int attempt;
     private final long deadlineMillis;
     private final CandidateJoin join;
     private final HitList hitList;
@@ -36,10 +42,22 @@ final class SearchExecution {
     /** The rounds in which the join dropped a candidate. */
     private int droppingJoinCount;
 
-    SearchExecution(ShardPlan plan, SearchQuery query, Ranking ranking, long deadlineMillis) {
+    SearchExecution(
+            ShardPlan plan, SearchQuery query, Function<ShardPlan, Ranking> createRanking, long deadlineMillis) {
+        this(plan, query, createRanking, deadlineMillis, 1);
+    }
+
+    private SearchExecution(
+            ShardPlan plan,
+            SearchQuery query,
+            Function<ShardPlan, Ranking> createRanking,
+            long deadlineMillis,
+            int attempt) {
         this.plan = plan;
         this.query = query;
-        this.ranking = ranking;
+        this.createRanking = createRanking;
+        this.attempt = attempt;
+        ranking = createRanking.apply(plan);
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
         join = new CandidateJoin(plan, query.buildFilter(), query.getMemory(), query.getTimer(), deadlineMillis);
@@ -66,11 +84,7 @@ final class SearchExecution {
             if (missingCount <= 0 || ranking.isExhausted() || getRemainingMillis() <= 0 || isWorkspaceAbsent()) {
                 return contextReader == null
                         ? CompletableFuture.completedFuture(createResult())
-                        : contextReader
-                                .addContexts(hitList)
-                                .thenCompose(needsRefill -> needsRefill
-                                        ? continueSearch()
-                                        : CompletableFuture.completedFuture(createResult()));
+                        : addContexts(contextReader);
             }
         }
         // Drops are rare, so the first round reads no spare text. Later rounds double, to cross a long run of them.
@@ -92,6 +106,24 @@ final class SearchExecution {
                     query.getMemory().releaseChunks(maxHitCount - hitList.getHitCount());
                     return continueSearch();
                 });
+    }
+
+    private CompletableFuture<SearchResult> addContexts(ContextReader reader) {
+        return reader.addContexts(hitList).thenCompose(needsRefill -> {
+            if (!needsRefill) {
+                return CompletableFuture.completedFuture(createResult());
+            }
+            return hasLostMatches()
+                            && attempt < MAX_ATTEMPT_COUNT
+                            && getRemainingMillis() > query.getTimeoutMillis() / 4
+                    ? new SearchExecution(plan, query, createRanking, deadlineMillis, attempt + 1).start()
+                    : continueSearch();
+        });
+    }
+
+    /** Returns true if the read of the contexts may have cost chunks that still match, and that no refill of this ranking returns. */
+    private boolean hasLostMatches() {
+        return contextReader != null && (contextReader.hasUnreadDocument() || hitList.hasReopenedDocument());
     }
 
     /** Skips the candidates of documents that have all their hits, or that only share a hash with one of {@code document_ids}. */
@@ -138,7 +170,9 @@ final class SearchExecution {
 
     private boolean hasPhrases(Hit hit) {
         Phrases phrases = query.getPhrases();
-        return phrases == null || phrases.matchesChunk(hit.parseHeader().getTitle(), hit.text());
+        return phrases == null
+                || phrases.matchesChunk(
+                        hit.candidate().getDocumentKey(), hit.parseHeader().getTitle(), hit.text());
     }
 
     private boolean hasOutdatedShard() {
@@ -170,7 +204,8 @@ final class SearchExecution {
             limits.addAll(contextReader.getFreshnessLimits());
         }
         // A candidate that a silent or lagging store could not resolve may be a better hit than its replacement.
-        boolean partial = !limits.isEmpty() || (hits.size() < query.getTopK() && !ranking.isExhausted());
+        boolean partial =
+                !limits.isEmpty() || hasLostMatches() || (hits.size() < query.getTopK() && !ranking.isExhausted());
         for (ShardRanking source : ranking.listSources()) {
             partial |= source.isIncomplete();
             Set<Long> countedShardIds = new HashSet<>();

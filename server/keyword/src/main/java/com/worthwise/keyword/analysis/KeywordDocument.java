@@ -86,13 +86,19 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** People know a page by its file's name too, which differs from the title if the file starts with a heading. */
     static String joinTitleAndFileName(ByteString key, String title) {
+        String fileName = findFileName(key, title);
+        return fileName == null ? title : title + "\n" + fileName;
+    }
+
+    /** Returns the file name that counts as a part of {@code title}, or null. */
+    static @Nullable String findFileName(ByteString key, String title) {
         String documentId = Keys.getDocumentId(key);
         Matcher suffix = documentId.indexOf('.') < 0 ? null : PAGE_FILE_SUFFIX.matcher(documentId);
         if (title.isEmpty() || suffix == null || !suffix.find()) {
-            return title;
+            return null;
         }
         String fileName = documentId.substring(documentId.lastIndexOf('/') + 1, suffix.start());
-        return fileName.equalsIgnoreCase(title) ? title : title + "\n" + fileName;
+        return fileName.equalsIgnoreCase(title) ? null : fileName;
     }
 
     /** Truncates at a space or, without one, at the start of a character. */

@@ -1,18 +1,18 @@
 package com.worthwise.keyword.analysis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import java.nio.charset.StandardCharsets;
-import java.text.Normalizer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The phrases of a search, each of which must occur in a hit's text or title, word for word. Postings have no positions, so they only
- * supply chunks with the {@link #listRequiredTerms}, and the text decides. Immutable.
- *
- * <p>A word is a run of letters, marks and numbers, or one emoji, or one character of Chinese, Japanese or Korean. Letter case and all
- * other characters are ignored.
+ * The phrases of a search, each of which must occur in a hit's text, title or file name, {@link PhraseWord} for word. Postings have no
+ * positions, so they only supply chunks with the {@link #listRequiredTerms}, and the text decides. Immutable.
  */
 public final class Phrases {
     /** Further terms would hardly exclude more chunks. */
@@ -20,28 +20,30 @@ public final class Phrases {
 
     /**
      * The words whose terms do not depend on their neighbors. A Latin letter that is alone, or follows another script, loses its term
-     * before a sign or as a possessive.
+     * before a sign or as a possessive. A letter of a script without spaces, or a modifier letter, can be a part of a longer term.
+     * The tokenizer drops the capitals of ƛ and ɤ, which are newer than its version of Unicode.
      */
     private static final Pattern INDEXED_WORD = Pattern.compile(
-            "[0-9]|[\\p{IsLatin}0-9][\\p{IsLatin}\\p{M}0-9]+" + "|[\\p{L}&&\\P{IsLatin}][\\p{L}\\p{M}&&\\P{IsLatin}]*");
+            "[0-9]|(?!.*[ƛɤ])[\\p{IsLatin}0-9][\\p{IsLatin}\\p{M}0-9]+" + "|(?!" + PhraseWord.UNSPACED_LETTER
+                    + ")[\\p{L}&&\\P{Lm}&&\\P{IsLatin}][\\p{L}\\p{M}&&\\P{Lm}&&\\P{IsLatin}]*");
 
-    /** The words of each phrase, with a space before and after each. */
-    private final List<String> phrases;
+    private final List<String> texts;
+    private final List<List<PhraseWord>> phrases;
 
-    public Phrases(List<String> phrases) {
-        this.phrases = phrases.stream().map(Phrases::joinWords).distinct().toList();
+    public Phrases(List<String> texts) {
+        this.texts = texts;
+        phrases = texts.stream().map(PhraseWord::listWords).distinct().toList();
     }
 
     public static boolean hasWords(String phrase) {
-        return !joinWords(phrase).isBlank();
+        return !PhraseWord.listWords(phrase).isEmpty();
     }
 
     /** Returns terms that every chunk with all phrases has, outside encoded data. There may be none. */
     public List<ByteString> listRequiredTerms() {
-        return phrases.stream()
-                .flatMap(phrase -> Arrays.stream(phrase.split(" ", -1)))
-                .filter(word -> INDEXED_WORD.matcher(word).matches())
-                .map(word -> word.getBytes(StandardCharsets.UTF_8))
+        return texts.stream()
+                .flatMap(Phrases::listIndexedWords)
+                .map(word -> word.getBytes(UTF_8))
                 .flatMap(word -> WordAnalyzer.FOR_DOCUMENTS.listTerms(word, 0, word.length).stream())
                 .map(ByteString::copyFrom)
                 .distinct()
@@ -49,55 +51,41 @@ public final class Phrases {
                 .toList();
     }
 
-    public boolean matchesChunk(String title, ByteString text) {
-        String titleWords = joinWords(title);
-        String textWords = joinWords(text.toStringUtf8());
-        return phrases.stream().allMatch(phrase -> textWords.contains(phrase) || titleWords.contains(phrase));
+    /** {@code text} is a chunk of the document with {@code documentKey} and {@code title}. */
+    public boolean matchesChunk(ByteString documentKey, String title, ByteString text) {
+        List<List<PhraseWord>> fields = Stream.of(
+                        text.toStringUtf8(), title, KeywordDocument.findFileName(documentKey, title))
+                .filter(Objects::nonNull)
+                .map(PhraseWord::listWords)
+                .toList();
+        return phrases.stream().allMatch(phrase -> fields.stream().anyMatch(words -> containsPhrase(words, phrase)));
     }
 
-    private static String joinWords(String text) {
-        String normalized = WordAnalyzer.isAscii(text)
-                ? text
-                : Normalizer.normalize(
-                        SpellingVariants.foldVariants(
-                                WordAnalyzer.GLYPH_MODIFIER.matcher(text).replaceAll("")),
-                        Normalizer.Form.NFC);
-        StringBuilder words = new StringBuilder(normalized.length() + 2).append(' ');
-        for (int offset = 0; offset < normalized.length(); ) {
-            int codePoint = normalized.codePointAt(offset);
-            offset += Character.charCount(codePoint);
-            if (codePoint >= 0x80 && isWordByItself(codePoint)) {
-                endWord(words);
-                words.appendCodePoint(codePoint).append(' ');
-            } else if (Character.isLetterOrDigit(codePoint) || (codePoint >= 0x80 && isWordPart(codePoint))) {
-                words.appendCodePoint(Character.toLowerCase(Character.toUpperCase(codePoint)));
-            } else {
-                endWord(words);
+    private static Stream<String> listIndexedWords(String phrase) {
+        Set<String> wordsOutsideData =
+                PhraseWord.listWords(new String(TextAnalyzer.removeEncodedData(phrase.getBytes(UTF_8)), UTF_8)).stream()
+                        .map(PhraseWord::letters)
+                        .collect(Collectors.toSet());
+        return PhraseWord.listWords(phrase).stream()
+                .map(PhraseWord::letters)
+                .filter(word -> wordsOutsideData.contains(word)
+                        && INDEXED_WORD.matcher(word).matches());
+    }
+
+    private static boolean containsPhrase(List<PhraseWord> words, List<PhraseWord> phrase) {
+        for (int start = 0; start + phrase.size() <= words.size(); start++) {
+            int matchedCount = 0;
+            for (int index = start; index < words.size() && matchedCount < phrase.size(); index++) {
+                if (phrase.get(matchedCount).matchesWord(words.get(index))) {
+                    matchedCount++;
+                } else if (matchedCount == 0 || !words.get(index).isSuperscript()) {
+                    break;
+                }
+            }
+            if (matchedCount == phrase.size()) {
+                return true;
             }
         }
-        endWord(words);
-        return words.toString();
-    }
-
-    private static boolean isWordByItself(int codePoint) {
-        return Character.isExtendedPictographic(codePoint)
-                || switch (Character.UnicodeScript.of(codePoint)) {
-                    case HAN, HIRAGANA, KATAKANA, HANGUL -> true;
-                    default -> codePoint == 'ー';
-                };
-    }
-
-    /** Returns true for a mark or a subscript. A superscript is usually a footnote reference. */
-    private static boolean isWordPart(int codePoint) {
-        int type = Character.getType(codePoint);
-        return type == Character.NON_SPACING_MARK
-                || type == Character.COMBINING_SPACING_MARK
-                || (codePoint >= '₀' && codePoint <= '₉');
-    }
-
-    private static void endWord(StringBuilder words) {
-        if (words.charAt(words.length() - 1) != ' ') {
-            words.append(' ');
-        }
+        return false;
     }
 }

@@ -1,7 +1,9 @@
 package com.worthwise.keyword.analysis;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Gives a term of its own to a name that only a sign distinguishes, such as C++, F#, A+ or .NET. The tokenizer drops signs. */
@@ -26,6 +28,13 @@ final class SignedNames {
             Pattern.compile("(?<![\\p{IsLatin}\\p{M}0-9.])\\.[A-Za-z][A-Za-z0-9]*+");
 
     private SignedNames() {}
+
+    /** Returns the names with a trailing sign in {@code text}, which has no escaped signs. Group 1 is the base, and group 2 the sign. */
+    static List<MatchResult> findTrailingSigns(String text) {
+        return text.indexOf('+') < 0 && text.indexOf('#') < 0
+                ? List.of()
+                : TRAILING_SIGN.matcher(text).results().toList();
+    }
 
     /**
      * Passes each such name in {@code word} to {@code consumer}, in lower case, and returns the text that remains to be

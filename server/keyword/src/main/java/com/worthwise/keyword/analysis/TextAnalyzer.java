@@ -99,11 +99,13 @@ final class TextAnalyzer {
 
     /** Returns the index of the point for the word of .NET, but {@code start} for the method of list().size, as for any other word. */
     private static int findLeadingPoint(byte[] text, int start) {
-        return start > 0
-                        && text[start - 1] == '.'
-                        && (start == 1 || text[start - 2] <= ' ' || "([/*\"'`".indexOf(text[start - 2]) >= 0)
+        return start > 0 && text[start - 1] == '.' && (start == 1 || canPrecedeLeadingPoint(text[start - 2]))
                 ? start - 1
                 : start;
+    }
+
+    static boolean canPrecedeLeadingPoint(int character) {
+        return character <= ' ' || "([/*\"'`".indexOf(character) >= 0;
     }
 
     private static byte[] classifyBytes() {

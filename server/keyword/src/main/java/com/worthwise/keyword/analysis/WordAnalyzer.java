@@ -36,17 +36,19 @@ final class WordAnalyzer extends Analyzer {
 
     private static final Pattern CJK_RUN = Pattern.compile(SpellingVariants.CJK_CHARACTER + "+");
     /** Variation selectors and skin tones. */
-    static final Pattern GLYPH_MODIFIER =
+    private static final Pattern GLYPH_MODIFIER =
             Pattern.compile("[\\x{FE00}-\\x{FE0F}\\x{E0100}-\\x{E01EF}\\p{IsEmoji_Modifier}]");
 
     private static final Pattern LEGAL_SYMBOL = Pattern.compile("[™℠®©]");
-    private static final Pattern EMOJI = Pattern.compile("(?=[\\p{IsExtended_Pictographic}\\x{1F1E6}-\\x{1F1FF}])\\X");
+    static final Pattern EMOJI = Pattern.compile("(?=[\\p{IsExtended_Pictographic}\\x{1F1E6}-\\x{1F1FF}])\\X");
     /** NFKC turns many of these into letters or digits, which would join the adjacent word. Subscripts do belong to it, as in CO₂,
      * and so do radicals and squared units, as in 10㎏. */
     private static final Pattern SYMBOL =
             Pattern.compile("[\\p{S}\\p{No}&&[^⁰¹²³⁴-⁹₀-₉\\p{IsHan}\\p{InCJK_Compatibility}]]");
+
+    static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
     /** A footnote reference or an exponent, which becomes a part of an identifier. */
-    private static final Pattern SUPERSCRIPT_NUMBER = Pattern.compile("[⁰¹²³⁴-⁹]+");
+    private static final Pattern SUPERSCRIPT_NUMBER = Pattern.compile("[" + SUPERSCRIPT_DIGITS + "]+");
     /** The tokenizer keeps an identifier whole only at underscores, and at points between digits. */
     private static final Pattern CONNECTORS = Pattern.compile("(?!(?<=\\p{Nd})\\.\\p{Nd})[-_.‐]+");
 
@@ -122,7 +124,8 @@ final class WordAnalyzer extends Analyzer {
         return true;
     }
 
-    private static String normalizeWord(String word) {
+    /** Applies NFKC, and puts spaces around symbols, emoji and runs of CJK characters. */
+    static String normalizeWord(String word) {
         if (isAscii(word)) {
             return CONNECTORS.matcher(word).replaceAll("_");
         }

@@ -115,6 +115,53 @@ class ContextSimulationTest {
         checkContexts(reply, 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"vector", "keyword", "hybrid"})
+    void nextChunkOfAFullDocumentReplacesOneThatIsEditedDuringTheSearch(String mode) {
+        workspace.putText("page", PAGE);
+        String request =
+                SEARCH.replace("'topic2'", "'topic2 topic3', 'max_hits_per_document': 1, 'mode': '" + mode + "'");
+        api.waitUntilSettled();
+        String bestText =
+                workspace.searchDocuments(request).listHitValues("text").getFirst();
+        Reply reply = searchAround(
+                request, () -> workspace.putText("page", PAGE.replace(bestText, bestText.replace("topic", "other"))));
+
+        assertThat(reply.listHitValues("document_id")).containsExactly("page");
+        assertThat(reply.body().at("/hits/0/text").asText()).containsPattern("topic[23]");
+        checkContexts(reply, 1);
+    }
+
+    @Test
+    void hitWhoseContextOutgrowsTheResponseIsKept() {
+        Reply reply = searchAround(() -> workspace.putText("page", PAGE.replace("\n\n", "\n".repeat(40_000))));
+
+        assertThat(reply.listHitValues("document_id")).containsExactly("page");
+        checkContexts(reply, 1);
+    }
+
+    @Test
+    void searchIsPartialIfItsContextOutgrowsEveryResponse() {
+        workspace.putText("page", PAGE);
+        api.waitUntilSettled();
+        List<Runnable> heldReads = holdContextReads();
+        CompletableFuture<Reply> search =
+                workspace.startSearch(SEARCH.replace("'top_k'", "'mode': 'keyword', 'top_k'"));
+        api.simulation.runFor(Duration.ofMillis(200));
+        for (int round = 1; !search.isDone(); round++) {
+            List<Runnable> reads = List.copyOf(heldReads);
+            heldReads.clear();
+            workspace.putText("page", PAGE.replace("\n\n", "\n".repeat(40_000 * round)));
+            api.simulation.runFor(Duration.ofMillis(200));
+            reads.forEach(Runnable::run);
+            api.simulation.runFor(Duration.ofMillis(200));
+        }
+        Reply reply = api.client.waitForReply(search);
+
+        assertThat(reply.listHitValues("document_id")).isEmpty();
+        assertThat(reply.isPartial()).isTrue();
+    }
+
     @Test
     void laggingTextStoreGivesNoContextOfAnOlderVersion() {
         workspace.putText("page", PAGE);
@@ -157,14 +204,7 @@ class ContextSimulationTest {
     /** Runs {@code change} after the search has joined its hit, and before the text store reads the context. */
     private Reply searchAround(String request, Runnable change) {
         api.waitUntilSettled();
-        List<Runnable> heldReads = new ArrayList<>();
-        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof GetContextsRequest) {
-                heldReads.add(() -> deliver.accept(message.payload()));
-            } else {
-                deliver.accept(message.payload());
-            }
-        });
+        List<Runnable> heldReads = holdContextReads();
         CompletableFuture<Reply> search = workspace.startSearch(request);
         api.simulation.runFor(Duration.ofMillis(200));
         assertThat(heldReads).isNotEmpty();
@@ -175,6 +215,18 @@ class ContextSimulationTest {
         Reply reply = api.client.waitForReply(search);
         assertThat(reply.isPartial()).isFalse();
         return reply;
+    }
+
+    private List<Runnable> holdContextReads() {
+        List<Runnable> heldReads = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof GetContextsRequest) {
+                heldReads.add(() -> deliver.accept(message.payload()));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        return heldReads;
     }
 
     private void checkContexts(Reply reply, int contextChunks) {
