@@ -24,7 +24,8 @@
  * </ul>
  *
  * <p>Except for status 429 and a model mismatch, either the server or one input can cause each failure. When no other
- * call tells them apart, a caller sends an excerpt ({@link Excerpts}): up to four characters of the text that failed.
+ * call tells them apart, a caller sends an excerpt ({@link Excerpts}): up to four characters of the text that failed, or after a
+ * failed excerpt a short synthetic text.
  *
  * <p>From the caller inwards, a node wraps the client in a {@link DataSkippingEmbedder}, a
  * {@code TruncationCheckingEmbedder}, which gateways omit, and a {@code ModelCheckingEmbedder}.

@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.google.protobuf.Empty;
 import com.worthwise.embedder.DataSkippingEmbedder;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbedderSettings;
@@ -11,6 +12,9 @@ import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.node.NodeContext;
+import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.vector.VectorStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Wires the checked embedder clients of a node to its roles, and reports their settings and any model mismatch to the controller. */
 final class NodeEmbedders implements ControllerLink.Participant {
@@ -86,7 +91,23 @@ final class NodeEmbedders implements ControllerLink.Participant {
     /** Call it after the roles have started. */
     void startChecks() {
         embedders.forEach(ModelCheckingEmbedder::start);
+        context.environment().getTransport().registerHandler(ControlMethods.CHECK_EMBEDDER, this::checkEmbedder);
         context.controllerLink().addParticipant(this);
+    }
+
+    private CompletableFuture<Empty> checkEmbedder(ModelRecord request) {
+        return CompletableFuture.allOf(embedders.stream()
+                        .filter(embedder -> embedder.getEmbedder().equals(request.getEmbedder()))
+                        .map(ModelCheckingEmbedder::checkReadiness)
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        throw new RpcException(
+                                RpcStatus.REJECTED,
+                                String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+                    }
+                    return Empty.getDefaultInstance();
+                });
     }
 
     @Override

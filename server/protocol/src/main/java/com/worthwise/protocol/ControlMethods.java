@@ -75,6 +75,10 @@ public final class ControlMethods {
     public static final RpcMethod<ModelRecord, ModelRecord> RESOLVE_MODEL =
             new RpcMethod<>(360, "resolve_model", ModelRecord.parser(), ModelRecord.parser());
 
+    /** Any node: REJECTED unless it can answer a text query with the request's {@code embedder} now. */
+    public static final RpcMethod<ModelRecord, Empty> CHECK_EMBEDDER =
+            new RpcMethod<>(361, "check_embedder", ModelRecord.parser(), Empty.parser());
+
     /** Linearizable. */
     public static final RpcMethod<Empty, ApiKeyList> LIST_API_KEYS =
             new RpcMethod<>(306, "list_api_keys", Empty.parser(), ApiKeyList.parser());

@@ -42,7 +42,12 @@ public final class KeyRanges {
 
     /** Returns the boundary that halves the hashes after {@code prefix} in {@code range}, to a precision of 32 bits. */
     public static ByteString computeMiddleKey(KeyRange range, ByteString prefix) {
-        double position = computePosition(range.getStartKey(), prefix) + computeShare(range, prefix) / 2;
+        return interpolateKey(range, prefix, 0.5);
+    }
+
+    /** Returns the boundary below which {@code share} of those hashes lie. {@code share} must be below 1. */
+    public static ByteString interpolateKey(KeyRange range, ByteString prefix, double share) {
+        double position = computePosition(range.getStartKey(), prefix) + computeShare(range, prefix) * share;
         return ByteString.copyFrom(ByteBuffer.allocate(prefix.size() + Long.BYTES)
                 .put(prefix.asReadOnlyByteBuffer())
                 .putInt((int) (long) Math.scalb(position, Integer.SIZE))

@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds stored chunks for a check of the embedder's model, on this node or on the other vector nodes. Thread-safe. */
@@ -78,12 +77,8 @@ final class ModelSamples implements StoredSample.Source {
                 CompletableFuture.completedFuture(ReadSamplesResponse.getDefaultInstance());
         for (long replicaId : replicaIds) {
             result = result.thenCompose(response -> response.getChunksCount() == 0
-                    ? Objects.requireNonNull(admission)
-                            .submitPeerRead(
-                                    VectorStore.class,
-                                    replicaId,
-                                    store -> store.createSampler().readSamples(seed))
-                            .thenCompose(Function.identity())
+                    ? new ChunkSampler(Objects.requireNonNull(admission), replicaId, seed)
+                            .readSamples()
                             .thenApply(
                                     next -> response.toBuilder().mergeFrom(next).build())
                     : CompletableFuture.completedFuture(response));

@@ -117,8 +117,8 @@ final class VectorStore implements Store, VectorSink {
         return model;
     }
 
-    ChunkSampler createSampler() {
-        return new ChunkSampler(replica);
+    ReplicaHandle getReplica() {
+        return replica;
     }
 
     VectorBackup getBackup() {
@@ -281,8 +281,11 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public void addToStatus(StoreReplicaStatus.Builder status) {
+        status.setRejectedCount(retryQueue.sumRejectedCounts());
         if (replica.getShard().getBackfill()) {
-            status.setRejectedCount(retryQueue.sumRejectedCounts())
+            status.setEmbeddedVersion(Math.min(
+                            status.getAppliedVersion(),
+                            pendingSet.findOldestAge().version() - 1))
                     .setLoadingIndexes(!indexes.areLargeWorkspacesLoaded());
             if (replica.areNodeReadsSlow()) {
                 embedding.backfillSignals().recordCongestion();
@@ -304,7 +307,7 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public long getOldestPendingLogTimeMillis() {
-        return pendingSet.getOldestLogTimeMillis();
+        return pendingSet.findOldestAge().logTimeMillis();
     }
 
     @Override

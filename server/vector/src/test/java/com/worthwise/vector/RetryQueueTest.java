@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.EmbeddingException.Kind;
+import com.worthwise.embedder.Excerpts;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
@@ -222,7 +223,8 @@ class RetryQueueTest {
         String allTexts = IntStream.range(0, 8)
                 .mapToObj(index -> "short text " + index + createLongText(index))
                 .collect(Collectors.joining());
-        assertThat(cluster.embedder.calls.stream().flatMap(List::stream)).allMatch(allTexts::contains);
+        assertThat(cluster.embedder.calls.stream().flatMap(List::stream))
+                .allMatch(input -> allTexts.contains(input) || Excerpts.isSubstitute(input));
     }
 
     private void injectFault(SplittableRandom random) {

@@ -55,6 +55,9 @@ final class ScriptedEmbedder implements Embedder {
     /** Returns true if {@code inputs} is only a few characters of a longer input that has failed. */
     boolean isExcerpt(List<String> inputs) {
         String first = inputs.getFirst();
+        if (inputs.size() == 1 && Excerpts.isSubstitute(first)) {
+            return true;
+        }
         return inputs.size() == 1
                 && first.length() <= Excerpts.MAX_CODE_POINT_COUNT
                 && failedInputs.stream().anyMatch(input -> input.length() > first.length() && input.contains(first));

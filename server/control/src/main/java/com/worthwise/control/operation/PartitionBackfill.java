@@ -44,6 +44,21 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
                 .sum();
     }
 
+    /** Returns the chunks that the new embedder has rejected, less those that the current one has. */
+    long countNewlyRejectedChunks() {
+        return countRejectedChunks() - sumCurrentShards(partition.getRange(), StoreReplicaStatus::getRejectedCount);
+    }
+
+    /** Returns the highest version that a current or backfill replica has applied. */
+    long findAppliedVersion() {
+        return Stream.concat(
+                        ShardTables.findShards(partition, Role.VECTOR, partition.getRange()).stream(),
+                        partition.getBackfillShardsList().stream())
+                .mapToLong(shard -> checks.measureShard(shard, StoreReplicaStatus::getAppliedVersion))
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the embedding owners of the backfill shards that have chunks to embed. */
     List<String> listEmbeddingAddresses() {
         return partition.getBackfillShardsList().stream()
@@ -52,8 +67,8 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
                 .toList();
     }
 
-    /** Returns true if the backfill shards have the boundaries of the current ones, and every replica is ready. */
-    boolean canSwitch() {
+    /** Returns true if the backfill shards have the boundaries of the current ones, and every replica {@link #isReady is ready}. */
+    boolean canSwitch(long requiredVersion) {
         Map<Long, ShardTransition> transitions = Transitions.indexBySource(partition);
         for (ShardDescriptor shard : partition.getBackfillShardsList()) {
             if (transitions.containsKey(shard.getShardId())
@@ -63,7 +78,7 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
             }
             for (Replica replica : shard.getReplicasList()) {
                 TrackedNode.StoreReplica report = checks.cluster().registry().findStoreReplica(replica);
-                if (report == null || !isReady(shard, report.status())) {
+                if (report == null || !isReady(shard, report.status(), requiredVersion)) {
                     return false;
                 }
             }
@@ -71,9 +86,13 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
         return true;
     }
 
-    /** Returns true if searches lose no freshness by using the replica with {@code status} of the backfill {@code shard}. */
-    boolean isReady(ShardDescriptor shard, StoreReplicaStatus status) {
+    /**
+     * Returns true if the replica with {@code status} of the backfill {@code shard} has embedded every change through
+     * {@code requiredVersion}, and searches lose no freshness by using it.
+     */
+    boolean isReady(ShardDescriptor shard, StoreReplicaStatus status, long requiredVersion) {
         return status.getState() == StoreReplicaStatus.State.SERVING
+                && status.getEmbeddedVersion() >= requiredVersion
                 && !status.getLoadingIndexes()
                 && status.getLagMillis()
                         <= MAX_EXCESS_LAG_MILLIS + measureBestReplicas(shard, StoreReplicaStatus::getLagMillis)

@@ -33,6 +33,11 @@ final class ReembeddingOperation extends Operation {
     /** A rejection can be due to an overloaded embedder, so such chunks get several retries before their partition switches. */
     private static final long REJECTION_TIMEOUT_MILLIS = 120_000;
 
+    /** No partition switches while the new embedder rejects more of its chunks than both of these. */
+    private static final double MAX_REJECTED_SHARE = 0.01;
+
+    private static final long MAX_REJECTED_COUNT = 10;
+
     private static final long OVERLOAD_YIELD_MILLIS = 5000;
     private static final long RECOVERY_YIELD_MILLIS = 30_000;
     private static final long RATE_WINDOW_MILLIS = 30_000;
@@ -40,6 +45,11 @@ final class ReembeddingOperation extends Operation {
 
     private final BackfillChanges changes;
     private final Map<Long, Long> rejectionDeadlinesByPartitionId = new HashMap<>();
+    private final EmbedderReadiness readiness;
+
+    /** The version of each partition when its backfill first seemed complete. A lag is only an estimate, and a version is exact. */
+    private final Map<Long, Long> requiredVersionsByPartitionId = new HashMap<>();
+
     private final Deque<Sample> samples = new ArrayDeque<>();
 
     /** The nodes that share the rate limit. Until the first round, every node counts. */
@@ -52,6 +62,7 @@ final class ReembeddingOperation extends Operation {
     ReembeddingOperation(ClusterObserver cluster, OperationRecord record, BackfillChanges changes) {
         super(cluster, record);
         this.changes = changes;
+        readiness = new EmbedderReadiness(cluster, getRequest().getEmbedder());
         embeddingNodeCount = cluster.registry().getNodes().size();
     }
 
@@ -113,7 +124,7 @@ final class ReembeddingOperation extends Operation {
         if (problem == null) {
             problem = startBackfills(checks, running, waiting);
             for (PartitionBackfill backfill : running) {
-                String switchProblem = switchIfReady(backfill);
+                String switchProblem = switchIfReady(backfill, chunkCount == 0 || remainingCount < chunkCount);
                 problem = switchProblem != null ? switchProblem : problem;
             }
         }
@@ -168,10 +179,18 @@ final class ReembeddingOperation extends Operation {
         return problem;
     }
 
-    /** Returns why the partition waits, or null if it makes progress. */
-    private @Nullable String switchIfReady(PartitionBackfill backfill) {
+    /**
+     * Returns why the partition waits, or null if it makes progress. {@code modelComparable} is false until the first chunk has
+     * recorded the new model, before which a gateway cannot tell it from another.
+     */
+    private @Nullable String switchIfReady(PartitionBackfill backfill, boolean modelComparable) {
         PartitionDescriptor partition = backfill.partition();
-        if (!backfill.canSwitch()) {
+        if (!backfill.canSwitch(0)) {
+            return backfill.findNodeProblem();
+        }
+        long requiredVersion = requiredVersionsByPartitionId.computeIfAbsent(
+                partition.getPartitionId(), _ -> backfill.findAppliedVersion());
+        if (!backfill.canSwitch(requiredVersion)) {
             return backfill.findNodeProblem();
         }
         long rejectedCount = backfill.countRejectedChunks();
@@ -182,7 +201,20 @@ final class ReembeddingOperation extends Operation {
             return "retrying " + rejectedCount + " chunks of partition " + partition.getPartitionId()
                     + " that the embedder has rejected";
         }
-        changes.startChange(partition, shards -> shards.switchEmbedder(partition, backfill::isReady));
+        if (backfill.countNewlyRejectedChunks()
+                > Math.max(MAX_REJECTED_COUNT, MAX_REJECTED_SHARE * (double) backfill.countChunks())) {
+            return "the embedder rejects " + rejectedCount + " of the " + backfill.countChunks()
+                    + " chunks of partition " + partition.getPartitionId()
+                    + ": correct its server, or cancel the reembedding";
+        }
+        // A restore selects the embedder of empty partitions, and deletes no vectors.
+        if (getRequest().getRangesCount() == 0 && !(modelComparable && readiness.pollReadiness())) {
+            return readiness.findProblem();
+        }
+        changes.startChange(
+                partition,
+                shards -> shards.switchEmbedder(
+                        partition, (shard, status) -> backfill.isReady(shard, status, requiredVersion)));
         return null;
     }
 

@@ -29,6 +29,12 @@ record CheckRequests(OpenAiEmbedder client, EventLoop timer, Clock clock) {
         return Futures.unwrapFailure(failure) instanceof EmbeddingException exception && exception.namesLength();
     }
 
+    /** Returns true if the server may accept another input. */
+    static boolean isInputRefusal(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof EmbeddingException exception
+                && exception.getKind().dependsOnInput();
+    }
+
     private CompletableFuture<EmbeddingResponse> embedInput(ByteString input, int attempt, long deadlineMillis) {
         return client.embedInputs(List.of(), List.of(input)).exceptionallyCompose(failure -> {
             Duration backoff = FIRST_RETRY_DELAY.multipliedBy(attempt);

@@ -53,7 +53,7 @@ final class InputLimit {
             this.wordSize = wordSize;
         }
 
-        private int measureText(ByteString text) {
+        int measureText(ByteString text) {
             return this == TOKENS ? TokenEstimator.estimateTokenCount(text) : text.size();
         }
     }
@@ -176,7 +176,7 @@ final class InputLimit {
     }
 
     /** Returns 1 minus the cosine of two unit vectors, without the rounding error of their inner product. */
-    private static double computeDistance(float[] first, float[] second) {
+    static double computeDistance(float[] first, float[] second) {
         double sum = 0;
         for (int index = 0; index < first.length; index++) {
             double difference = first[index] - second[index];

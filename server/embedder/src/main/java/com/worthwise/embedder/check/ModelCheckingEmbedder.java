@@ -29,6 +29,7 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     /** Its vector is stored in each {@code ModelRecord}, so this text must never change. */
     static final ByteString REFERENCE_TEXT = ByteString.copyFromUtf8("Seven ferries cross the harbor.");
 
+    private static final ByteString READINESS_QUERY = ByteString.copyFromUtf8("meeting notes");
     private static final Duration TIMER_INTERVAL = Duration.ofSeconds(1);
     private static final long STORED_CHECK_INTERVAL_MILLIS = 3_600_000;
     private static final long REFUSED_REFERENCE_RETRY_MILLIS = 10_000;
@@ -127,6 +128,24 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     /** The same if stored chunks showed it. Gateways cannot see such a mismatch, so the store must refuse their queries. */
     public @Nullable String findStoredMismatch() {
         return verifier.findStoredMismatch();
+    }
+
+    /** Fails unless calls would succeed now. For queries it embeds one, because a gateway makes no call before a model serves. */
+    public CompletableFuture<?> checkReadiness() {
+        if (embedsDocuments) {
+            String cause = findMismatch();
+            return cause == null
+                    ? CompletableFuture.completedFuture(true)
+                    : CompletableFuture.failedFuture(
+                            new EmbeddingException(EmbeddingException.Kind.MODEL_MISMATCH, cause));
+        }
+        return (registry.findRecord() == null ? registry.refreshRecord() : CompletableFuture.completedFuture(true))
+                .thenCompose(_ -> embedTexts(List.of(READINESS_QUERY)));
+    }
+
+    /** Returns the name of the embedder. */
+    public String getEmbedder() {
+        return registry.getEmbedder();
     }
 
     CheckRequests getCheckRequests() {
@@ -282,17 +301,30 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
                         ? CompletableFuture.<@Nullable Void>completedFuture(null)
                         : registry.refreshRecord()
                                 .thenCompose(_ -> registry.findRecord() == null
-                                        ? verifier.compareSamples(samples)
+                                        ? verifier.compareSamples(samples, false)
+                                                .thenCompose(_ -> confirmReference(reference))
                                         : CompletableFuture.<@Nullable Void>completedFuture(null)))
                 .thenCompose(_ -> registry.proposeRecord(
                         reference.model(), releaseVectors(reference.vectors()).getLast()));
+    }
+
+    /** Fails unless the server still has the model of {@code reference}, which it may have changed before it matched a stored chunk. */
+    private CompletableFuture<@Nullable Void> confirmReference(EmbeddingResponse reference) {
+        float[] expected = releaseVectors(reference.vectors()).getLast();
+        return requests.embedInput(REFERENCE_TEXT).<@Nullable Void>thenApply(response -> {
+            if (!verifier.isSameModel(expected, response.vectors().getLast())) {
+                throw new EmbeddingException(
+                        EmbeddingException.Kind.RETRYABLE, "the server changed its model meanwhile");
+            }
+            return null;
+        });
     }
 
     private CompletableFuture<@Nullable Void> checkWithoutReference(String servedModel) {
         mode = ReferenceMode.REFUSED;
         return readEvidence().thenCompose(samples -> {
             if (!samples.isEmpty() && !decidedByName) {
-                return verifier.compareSamples(samples);
+                return verifier.compareSamples(samples, false);
             }
             // An equal name does not overrule a vector that differed.
             if (decidedByName || verifier.findMismatch() == null) {
@@ -353,7 +385,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
             return CompletableFuture.completedFuture(true);
         }
         lastStoredCheckMillis = getNowMillis();
-        return readEvidence().thenCompose(verifier::compareSamples);
+        return readEvidence()
+                .thenCompose(samples -> verifier.compareSamples(
+                        samples, registry.findRecord() != null && mode != ReferenceMode.REFUSED));
     }
 
     /** Without a record, a node that has no vector can only compare the embedder with those of other nodes. */

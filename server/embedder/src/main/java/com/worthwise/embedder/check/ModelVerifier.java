@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,12 @@ final class ModelVerifier {
 
     /** The bound on the error of a score that is computed from a stored code. */
     private static final double QUANTIZATION_ERROR = 0.01;
+
+    /** The vector of a chunk's first eighth is about this similar to that of the chunk, if their words are independent. */
+    private static final double MAX_UNRELATED_SIMILARITY = 0.35;
+
+    /** Half of the lowest input limit of common models. */
+    private static final int MAX_UNTRUNCATED_TOKEN_COUNT = 64;
 
     private final ModelRegistry registry;
     private final CheckRequests requests;
@@ -118,6 +126,11 @@ final class ModelVerifier {
         return cause;
     }
 
+    /** Compares two unit vectors of one text. */
+    boolean isSameModel(float[] first, float[] second) {
+        return 1 - InputLimit.computeDistance(first, second) >= minSimilarity;
+    }
+
     /** The comparison of last resort, for an endpoint that refuses the reference text on a node without vectors. */
     void compareName(String servedModel) {
         ModelRecord record = registry.findRecord();
@@ -128,29 +141,57 @@ final class ModelVerifier {
     }
 
     /**
-     * Embeds {@code samples} until one matches its stored vector. One match suffices, because a chunk that
-     * was embedded in parts differs under the right model too.
+     * Embeds {@code samples} until one matches its stored vector. Fails, and changes nothing, if the server refuses all of them.
+     *
+     * <p>A long chunk can have been truncated at a limit that the server no longer has. If {@code referenceMatches}, such a chunk
+     * therefore shows a mismatch only if its vector is unrelated to the stored one.
      */
-    CompletableFuture<@Nullable Void> compareSamples(List<StoredSample> samples) {
-        if (samples.isEmpty()) {
-            storedMismatch = null;
-            return CompletableFuture.<@Nullable Void>completedFuture(null);
-        }
-        StoredSample sample = samples.getFirst();
-        return requests.embedInput(requests.client().addPrefix(sample.text())).thenCompose(response -> {
-            double similarity = sample.scorer().applyAsDouble(response.vectors().getFirst());
-            double threshold = minSimilarity - QUANTIZATION_ERROR;
-            if (similarity < threshold && samples.size() > 1) {
-                return compareSamples(samples.subList(1, samples.size()));
-            }
-            storedMismatch = similarity >= threshold
-                    ? null
-                    : describeMismatch(response.model()) + describeSimilarity("a stored chunk", similarity, threshold)
+    CompletableFuture<@Nullable Void> compareSamples(List<StoredSample> samples, boolean referenceMatches) {
+        double threshold = minSimilarity - QUANTIZATION_ERROR;
+        return collectDifferences(samples, threshold, List.of()).<@Nullable Void>thenApply(differences -> {
+            storedMismatch = differences.stream()
+                    .filter(result -> !referenceMatches || isConclusive(result))
+                    .findFirst()
+                    .map(result -> describeMismatch(result.servedModel())
+                            + describeSimilarity("a stored chunk", result.similarity(), threshold)
                             + ". A changed "
-                            + selectSetting(EmbedderSettings.DOCUMENT_PREFIX).key() + " has the same effect";
+                            + selectSetting(EmbedderSettings.DOCUMENT_PREFIX).key() + " has the same effect")
+                    .orElse(null);
             logTransition();
-            return CompletableFuture.<@Nullable Void>completedFuture(null);
+            return null;
         });
+    }
+
+    /** Returns {@code differences} with the results of the {@code samples} that the server accepts, or none if one matches. */
+    private CompletableFuture<List<SampleComparison.Result>> collectDifferences(
+            List<StoredSample> samples, double threshold, List<SampleComparison.Result> differences) {
+        if (samples.isEmpty()) {
+            return CompletableFuture.completedFuture(differences);
+        }
+        List<StoredSample> remainingSamples = samples.subList(1, samples.size());
+        return new SampleComparison(requests, samples.getFirst(), threshold)
+                .compareSample()
+                .handle((result, failure) -> {
+                    if (failure != null) {
+                        return CheckRequests.isInputRefusal(failure)
+                                        && !(remainingSamples.isEmpty() && differences.isEmpty())
+                                ? collectDifferences(remainingSamples, threshold, differences)
+                                : CompletableFuture.<List<SampleComparison.Result>>failedFuture(failure);
+                    }
+                    return result.similarity() >= threshold
+                            ? CompletableFuture.<List<SampleComparison.Result>>completedFuture(List.of())
+                            : collectDifferences(
+                                    remainingSamples,
+                                    threshold,
+                                    Stream.concat(differences.stream(), Stream.of(result))
+                                            .toList());
+                })
+                .thenCompose(Function.identity());
+    }
+
+    private static boolean isConclusive(SampleComparison.Result result) {
+        return result.similarity() < MAX_UNRELATED_SIMILARITY
+                || TokenEstimator.estimateTokenCount(result.sample().text()) <= MAX_UNTRUNCATED_TOKEN_COUNT;
     }
 
     /** Logs the start and the end of a mismatch, once each. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 
-/** The {@code text} of a stored chunk. {@code scorer} returns the cosine of a unit vector with its stored vector. */
+/** The {@code text} of a stored chunk. {@code scorer} returns the cosine of a vector with its stored vector. */
 public record StoredSample(ByteString text, ToDoubleFunction<float[]> scorer) {
     /** The vector replicas of a node. */
     public interface Source {

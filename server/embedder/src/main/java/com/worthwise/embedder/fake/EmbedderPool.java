@@ -114,6 +114,9 @@ final class EmbedderPool {
         }
         String text = new String(input, StandardCharsets.UTF_8);
         synchronized (this) {
+            if (Excerpts.isSubstitute(text)) {
+                return !failedRequests.isEmpty();
+            }
             return text.codePointCount(0, text.length()) <= Excerpts.MAX_CODE_POINT_COUNT
                     && failedRequests.stream().anyMatch(request -> request.containsText(text))
                     && failedRequests.stream()

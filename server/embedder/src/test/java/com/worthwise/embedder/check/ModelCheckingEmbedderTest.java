@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.embedder.ChunkDivision;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.message.ModelRecord;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelCheckingEmbedderTest {
     private static final String TEXT = "quarterly budget";
+
+    private static final String LONG_TEXT =
+            IntStream.range(1000, 1200).mapToObj(word -> "w" + word).collect(Collectors.joining(" "));
 
     private final TestServer server = new TestServer();
 
@@ -191,11 +196,52 @@ class ModelCheckingEmbedderTest {
     }
 
     @Test
+    void recordsNoReferenceVectorFromBeforeTheReturnOfTheRightModel() {
+        server.rotation = () -> server.requests.contains(List.of("stored chunk")) ? 0 : 1;
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        addStoredChunk(embedder);
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isNotNull();
+        server.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+    }
+
+    @Test
     void embedsAStoredChunkAgainEachHour() {
         addStoredChunk(recordModel());
         server.simulation.runFor(Duration.ofMinutes(150));
 
         assertThat(server.requests).filteredOn(List.of("stored chunk")::equals).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void comparesAChunkThatTheServerRefusesByItsParts(int rotation) {
+        float[] stored = new float[TestServer.DIMENSIONS];
+        for (ByteString half : ChunkDivision.dividePart(ByteString.copyFromUtf8(LONG_TEXT))) {
+            ChunkDivision.addPartVector(stored, half, computeVector(half.toStringUtf8()));
+        }
+        server.refusal = input -> input.length() > 700;
+        server.rotation = () -> rotation;
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        embedder.setSampleSource(() -> CompletableFuture.completedFuture(List.of(createSample(LONG_TEXT, stored))));
+
+        assertThat(server.findFailureKind(embedder, TEXT)).isEqualTo(rotation == 0 ? null : MODEL_MISMATCH);
+    }
+
+    /** In the second case, a proxy answers the reference text from its cache. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void chunkThatWasTruncatedAtAFormerLimitShowsOnlyAnUnrelatedModel(int rotation) {
+        ModelCheckingEmbedder embedder = recordModel();
+        StoredSample sample = createSample(LONG_TEXT, computeVector(LONG_TEXT.substring(0, 500)));
+        embedder.setSampleSource(() -> CompletableFuture.completedFuture(List.of(sample)));
+        server.rotation = () -> server.requests.getLast().getLast().contains("ferries") ? 0 : rotation;
+
+        server.simulation.runFor(Duration.ofMinutes(61));
+
+        assertThat(server.requests).contains(List.of(LONG_TEXT));
+        assertThat(embedder.findMismatch() != null).isEqualTo(rotation != 0);
     }
 
     @Test
@@ -217,12 +263,20 @@ class ModelCheckingEmbedderTest {
     }
 
     private static StoredSample createSample() {
-        float[] stored = computeVector("stored chunk");
+        return createSample("stored chunk", computeVector("stored chunk"));
+    }
+
+    private static StoredSample createSample(String text, float[] stored) {
         return new StoredSample(
-                ByteString.copyFromUtf8("stored chunk"),
-                vector -> IntStream.range(0, stored.length)
-                        .mapToDouble(index -> stored[index] * vector[index])
-                        .sum());
+                ByteString.copyFromUtf8(text),
+                vector -> computeProduct(stored, vector)
+                        / Math.sqrt(computeProduct(stored, stored) * computeProduct(vector, vector)));
+    }
+
+    private static double computeProduct(float[] first, float[] second) {
+        return IntStream.range(0, first.length)
+                .mapToDouble(index -> first[index] * second[index])
+                .sum();
     }
 
     private static float[] computeVector(String text) {

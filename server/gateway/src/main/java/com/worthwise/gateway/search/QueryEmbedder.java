@@ -198,7 +198,9 @@ final class QueryEmbedder {
         query.lastError = String.valueOf(failure.getMessage());
         if (!(failure instanceof EmbeddingException exception)
                 || exception.getKind() == EmbeddingException.Kind.MODEL_MISMATCH
-                || (query.isExcerptDue() && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
+                || (query.isExcerptDue()
+                        && query.failedExcerptCount > 0
+                        && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
             query.vector.completeExceptionally(query.createError());
             return;
         }

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryEmbedderTest {
     private static final HttpResponse VECTOR_RESPONSE =
@@ -54,6 +56,30 @@ class QueryEmbedderTest {
                 .extracting(CompletableFuture::state)
                 .containsExactly(Future.State.FAILED, Future.State.SUCCESS);
         assertThat(vectors.getFirst().exceptionNow()).hasMessageContaining("refuses this query and accepts others");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"~,400", "~~~~~~~~~~~~,400", "a~b~c~d~e~,422", "~,403", "~,500"})
+    void queryWhoseEveryExcerptIsRefusedIsInvalid(String query, int status) {
+        Simulation simulation = new Simulation(1);
+        simulation
+                .startNode("embedder:1", Settings.DEFAULTS)
+                .setHttpHandler(request -> CompletableFuture.completedFuture(
+                        new String(request.body(), StandardCharsets.UTF_8).contains("~")
+                                ? HttpResponse.ofJson(status, new byte[0])
+                                : VECTOR_RESPONSE));
+        SimulatedNode node = startGateway(simulation);
+        QueryEmbedder embedder = new QueryEmbedder(
+                node,
+                OpenAiEmbedder.forQueries(node, EmbedderNames.DEFAULT),
+                Duration.ofMillis(5),
+                new CheckTimer(node, Duration.ofMillis(100)));
+
+        CompletableFuture<float[]> vector = embedder.embedQuery(
+                ByteString.copyFromUtf8(query), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(vector.exceptionNow()).hasMessageContaining("refuses this query and accepts others");
     }
 
     @Test

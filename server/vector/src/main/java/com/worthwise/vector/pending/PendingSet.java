@@ -466,13 +466,15 @@ public final class PendingSet {
         return pendingCount;
     }
 
-    /** Returns the log time of the oldest pending chunk, or {@link Long#MAX_VALUE}. */
-    public long getOldestLogTimeMillis() {
+    /** Returns the age of all pending chunks. */
+    public PendingAge findOldestAge() {
+        long version = untrackedAge.version();
         long logTimeMillis = untrackedAge.logTimeMillis();
         for (WorkspaceBacklog backlog : backlogs.values()) {
+            version = Math.min(version, backlog.publishedAge.version());
             logTimeMillis = Math.min(logTimeMillis, backlog.publishedAge.logTimeMillis());
         }
-        return logTimeMillis;
+        return new PendingAge(version, logTimeMillis);
     }
 
     public void addLargestBacklogs(ReportBacklogRequest.Builder report) {

@@ -31,8 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts this build on the data of a release, which {@code create-upgrade-fixture} wrote. Every document, tombstone, key and
- * shard must be there, and the verification must be clean. The fixtures of {@code e4d6857} and {@code bf7e083} have keyword
- * postings, and those of {@code bf7e083} have conditional, versioned and refused writes and restores to replay.
+ * shard must be there, and the verification must be clean. The fixtures from {@code e4d6857} on have keyword
+ * postings, and those from {@code bf7e083} on have conditional, versioned and refused writes and restores to replay.
  */
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY =
@@ -76,7 +76,9 @@ class UpgradeTest {
                 "e4d6857-stopped",
                 "e4d6857-splitting",
                 "bf7e083-stopped",
-                "bf7e083-splitting"
+                "bf7e083-splitting",
+                "0.2.0-stopped",
+                "0.2.0-splitting"
             })
     void losesNothingAndEmbedsNothingAgain(String fixtureName, @TempDir Path directory) throws Exception {
         JsonNode expected = extractFixture(fixtureName, directory);
@@ -137,7 +139,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0-splitting", "e4d6857-stopped", "bf7e083-stopped"})
+    @ValueSource(strings = {"0.1.0-splitting", "e4d6857-stopped", "bf7e083-stopped", "0.2.0-stopped"})
     void importsTheExportsOfARelease(String fixtureName, @TempDir Path directory) throws Exception {
         JsonNode expected = extractFixture(fixtureName, directory);
         // Release 0.1.0 exports one workspace at a time, and only its live documents.

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +123,55 @@ class EmbeddingServerTest {
 
         // The last of four parts gives a score of at least 0.32, and an unrelated vector one of 0 ± 0.04.
         assertThat(getBestScore("first", "escalate unanswered alerts", version)).isGreaterThan(0.25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"~", "~~~~~~~~~~~~~~~~", "a~b~c~d~e~"})
+    void pageOrQueryOfOnlyARefusedCharacterDelaysNothing(String text) {
+        getBestScore("first", "budget review", putPage("first", "budget review"));
+        transformInputs(input -> input.contains("~") ? null : input);
+
+        long version = putDocument("first", "refused", text);
+
+        assertThat(getBestScore("first", "budget review", version)).isGreaterThan(0.98);
+        assertThat(sendSearch("first", Map.of("query", text)).status()).isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void hourlyCheckAcceptsChunksThatWereEmbeddedInParts(boolean truncates) {
+        transformInputs(input -> input.length() <= 300 ? input : truncates ? input.substring(0, 300) : null);
+        putLongPages("");
+
+        cluster.waitFor(Duration.ofMinutes(61));
+
+        assertThat(getBestScore("first", "holiday calendar", putPage("first", "holiday calendar")))
+                .isGreaterThan(0.98);
+        assertThat(runVerification().isSucceeded()).isTrue();
+    }
+
+    /** Vectors without a record come from a server that refuses the reference text. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recordsOnlyTheModelOfOlderVectorsThatWereDividedOrAreBesideImages(boolean hasImages) {
+        UnaryOperator<String> truncation = input -> input.substring(0, Math.min(input.length(), 300));
+        transformInputs(input -> input.contains("ferries") ? null : truncation.apply(input));
+        byte[] image = new byte[60_000];
+        new SplittableRandom(1).nextBytes(image);
+        putLongPages(
+                hasImages
+                        ? "\n\n![Flow](data:image/png;base64,"
+                                + Base64.getEncoder().encodeToString(image) + ")"
+                        : "");
+
+        transformInputs(input -> new StringBuilder(input).reverse().toString());
+        long version = putPage("first", "holiday calendar");
+        cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(sendSearch("first", Map.of("query", "budget")).status()).isEqualTo(503);
+
+        transformInputs(truncation);
+        cluster.waitFor(Duration.ofSeconds(15));
+        assertThat(getBestScore("first", "holiday calendar", version)).isGreaterThan(0.98);
     }
 
     @Test
@@ -233,8 +283,26 @@ class EmbeddingServerTest {
         return operator.waitForOperation(operator.startOperation("verifications", Map.of()), Duration.ofMinutes(1));
     }
 
+    /** Returns once the pages are searchable. */
+    private void putLongPages(String suffix) {
+        SplittableRandom random = new SplittableRandom(1);
+        long version = 0;
+        for (int index = 0; index < 20; index++) {
+            String text =
+                    random.ints(180, 1000, 10_000).mapToObj(word -> "w" + word).collect(Collectors.joining(" "));
+            version = putDocument("first", "long-" + index, text + suffix);
+        }
+        cluster.waitFor(Duration.ofMinutes(2));
+        getBestScore("first", "w1000", version);
+    }
+
     private long putPage(String workspaceId, String text) {
-        return operator.sendRequest("PUT", "/v1/workspaces/" + workspaceId + "/documents/page", Map.of("text", text))
+        return putDocument(workspaceId, "page", text);
+    }
+
+    private long putDocument(String workspaceId, String documentId, String text) {
+        return operator.sendRequest(
+                        "PUT", "/v1/workspaces/" + workspaceId + "/documents/" + documentId, Map.of("text", text))
                 .parseTree()
                 .required("version")
                 .asLong();

@@ -14,6 +14,7 @@ import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
@@ -27,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the model under checked traffic, whose checks score every hit with the model that its response names. */
@@ -278,6 +281,80 @@ class ReembeddingSimulationTest {
         startReembedding(test, 1000);
         test.waitForSuccess(operationId);
         test.checkPromises();
+    }
+
+    /** A reopened replica does not know how old the chunks of its first catch-up are. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void switchesNoPartitionWithoutItsVectorsAfterARestartOrSplit(boolean restarts) {
+        LoadedCluster test = createCluster("all=3", Map.of("log.initial_partition_count", "1"));
+        test.load.addPages(test.load.getWorkspaces().getFirst(), 1000);
+        test.cluster.waitFor(Duration.ofSeconds(30));
+        String operationId = startReembedding(test, 2);
+        test.cluster.waitFor(Duration.ofSeconds(10));
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            if (restarts) {
+                List<String> names = test.cluster.listNodes("vector");
+                test.cluster.stopNodes(names);
+                names.forEach(test.cluster::startNode);
+                test.operator.waitUntilHealthy();
+            } else {
+                test.waitForSuccess(test.startSplit("vector"));
+            }
+            test.cluster.waitFor(Duration.ofSeconds(10));
+            assertThat(listVectorShards(test)).allMatch(shard -> "default".equals(shard.embedder()));
+        }
+
+        startReembedding(test, 2000);
+        test.waitForSuccess(operationId);
+        test.checkPromises();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "query_url,down,cannot answer queries",
+        "query_url,wrong,model mismatch",
+        "document_url,refusing,the embedder rejects"
+    })
+    void switchesNoPartitionToAServerThatCannotServeIt(String setting, String fault, String expectedCause) {
+        String prefix = "embedders." + EMBEDDER + ".";
+        Map<String, String> settings = new TreeMap<>(Map.of("log.initial_partition_count", "1"));
+        List.of("document_url", "query_url")
+                .forEach(key -> settings.put(
+                        prefix + key,
+                        "http://" + (key.equals(setting) ? "faulty" : "second") + ":1"
+                                + FakeEmbedderHandler.DOCUMENT_PATH));
+        LoadedCluster test = createCluster("all=3", settings);
+        SimulatedNode server = test.cluster.getSimulation().startNode("second:1", Settings.DEFAULTS);
+        HttpHandler model = new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), DIMENSIONS);
+        server.setHttpHandler(model);
+        SimulatedNode faultyServer = test.cluster.getSimulation().startNode("faulty:1", Settings.DEFAULTS);
+        faultyServer.setHttpHandler(request -> {
+            String body = new String(request.body(), UTF_8);
+            if (fault.equals("down") || (fault.equals("refusing") && body.contains("~"))) {
+                return CompletableFuture.completedFuture(
+                        HttpResponse.ofJson(fault.equals("down") ? 502 : 400, new byte[0]));
+            }
+            return model.handleRequest(new HttpRequest(
+                    request.method(),
+                    request.uri(),
+                    request.headers(),
+                    (fault.equals("wrong") ? body.replace("ferries cross", "rivers feed") : body).getBytes(UTF_8)));
+        });
+        for (int index = 0; index < 20; index++) {
+            test.operator.sendRequest(
+                    "PUT", "/v1/workspaces/other/documents/" + index, Map.of("text", "~ page " + index));
+        }
+        String operationId = startReembedding(test, 1000);
+
+        test.cluster.waitFor(Duration.ofMinutes(4));
+        assertThat(getOperation(test, operationId).detail()).contains("0 of 1 partitions switched", expectedCause);
+        assertThat(search(test, Map.of("query", "river"))).isEqualTo("200 default");
+
+        faultyServer.setHttpHandler(model);
+        test.waitForSuccess(operationId);
+        assertThat(search(test, Map.of("query", "river"))).isEqualTo("200 " + EMBEDDER);
     }
 
     @Test
