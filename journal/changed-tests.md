@@ -413,3 +413,9 @@ A further reader (a model), who wrote none of them, read the diffs of `2542707a`
 
 Its three failing cases are now the methods `recallOf*`, because `@ExpectedToFail` has no effect on a parameterized test. Their arguments and assertions are unchanged.
 The change was compiled, but not run.
+
+## Changes after release 0.2.0
+
+| Test | Change | Second reader |
+|---|---|---|
+| `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder` | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt. Every other input must still be part of a chunk | |
