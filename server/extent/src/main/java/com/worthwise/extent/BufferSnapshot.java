@@ -3,6 +3,7 @@ package com.worthwise.extent;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,10 @@ final class BufferSnapshot implements Layer {
 
     @Override
     public EntryCursor openCursor() {
+        return openCursor(BufferedDocuments::copyItem);
+    }
+
+    EntryCursor openCursor(BiFunction<BufferedDocuments, Integer, byte[]> readItem) {
         return new EntryCursor() {
             private int position;
             private byte @Nullable [] key;
@@ -58,7 +63,8 @@ final class BufferSnapshot implements Layer {
             @Override
             public DocumentEntry takeEntry() {
                 moveToPosition(position + 1);
-                return new BufferedDocuments(selection.selectOneSlot(getSlotIndex(position - 1))).decodeEntry(0);
+                return new BufferedDocuments(selection.selectOneSlot(getSlotIndex(position - 1)))
+                        .decodeEntry(0, readItem);
             }
 
             private void moveToPosition(int newPosition) {

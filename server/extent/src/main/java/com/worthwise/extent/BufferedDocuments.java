@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. */
@@ -56,6 +57,14 @@ public final class BufferedDocuments implements DocumentList {
         return summary;
     }
 
+    long sumItemBytes() {
+        long sizeBytes = 0;
+        for (int index = 0; index < itemAddresses.size(); index++) {
+            sizeBytes += getItemEnd(index) - getItemStart(index);
+        }
+        return sizeBytes;
+    }
+
     /** Returns the array that holds the item at {@code itemIndex}. */
     public byte[] getItemArray(int itemIndex) {
         return log.getArray(itemAddresses.getInt(itemIndex));
@@ -74,10 +83,14 @@ public final class BufferedDocuments implements DocumentList {
         return log.copyKey(getKeyAddress(slotIndexes[documentIndex]));
     }
 
-    DocumentEntry decodeEntry(int documentIndex) {
+    byte[] copyItem(int itemIndex) {
+        return log.copyValue(itemAddresses.getInt(itemIndex));
+    }
+
+    DocumentEntry decodeEntry(int documentIndex, BiFunction<BufferedDocuments, Integer, byte[]> readItem) {
         List<byte[]> items = new ArrayList<>();
         for (int index = firstItemIndexes[documentIndex]; index < firstItemIndexes[documentIndex + 1]; index++) {
-            items.add(log.copyValue(itemAddresses.getInt(index)));
+            items.add(readItem.apply(this, index));
         }
         DocumentEntry header = decodeEntry(documentIndex, List.of());
         return items.isEmpty()

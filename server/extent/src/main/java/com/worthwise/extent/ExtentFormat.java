@@ -66,6 +66,11 @@ public interface ExtentFormat {
         /** Returns a reader of an input of the merge. Only this encoder needs to understand its items. */
         ItemReader createReader(Segment input);
 
+        /** Returns the item at {@code itemIndex} of a buffer that stays readable. Only this encoder needs to understand it. */
+        default byte[] readBufferedItem(BufferedDocuments documents, int itemIndex) {
+            return documents.copyItem(itemIndex);
+        }
+
         /** Returns true if an extent of {@code itemCount} items takes no further document. {@code accessBytes} counts repeated values too. */
         boolean isFull(int itemCount, long documentBytes, long accessBytes);
 

@@ -98,9 +98,7 @@ public class LayeredDatabase implements Database {
 
     @Override
     public void write(WriteBatch batch) {
-        if (isBufferFull(1) || layers.getActiveBytes() > 2 * context.format.getMaxBufferBytes()) {
-            scope.runTask(this::writeBuffer);
-        }
+        writeOverfullBuffer();
         if (layers.getSegments().size() > MAX_SEGMENT_COUNT) {
             scope.runTask(merges::runDueMerge);
         }
@@ -265,6 +263,13 @@ public class LayeredDatabase implements Database {
 
     private long getSegmentBytes() {
         return layers.getSegments().stream().mapToLong(Segment::getSizeBytes).sum();
+    }
+
+    /** Blocks while it writes the buffer to a segment, if that exceeds its limit or its share of a full budget. */
+    protected final void writeOverfullBuffer() {
+        if (isBufferFull(1) || layers.getActiveBytes() > 2 * context.format.getMaxBufferBytes()) {
+            scope.runTask(this::writeBuffer);
+        }
     }
 
     private void rewriteLayers() {

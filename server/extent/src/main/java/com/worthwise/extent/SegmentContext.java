@@ -28,6 +28,8 @@ public class SegmentContext {
     private static final int LOAD_PART_BYTES = 448 << 10;
     private static final long MIN_LONG_MERGE_BYTES = 256 << 20;
 
+    private static final long MIN_LARGE_SUMMARY_ITEM_BYTES = 256 << 10;
+
     /** A load costs a read that no search needs, so it requires four times the search rate of a section just read. */
     private static final double LOAD_MARGIN = 2;
 
@@ -50,6 +52,8 @@ public class SegmentContext {
     // A merge holds several MiB of heap. Short ones never wait for long ones, during which segments accumulate.
     private final Semaphore shortMergePermits;
     private final Semaphore longMergePermits;
+
+    private final Semaphore largeSummaryPermit = new Semaphore(1);
 
     private final Executor loadExecutor;
     private final Set<SectionCache.Key> loadingKeys;
@@ -126,6 +130,24 @@ public class SegmentContext {
                 .flatMap(layers -> layers.getSegments().stream())
                 .mapToLong(segment -> segment.directory.getSizeBytes())
                 .sum());
+    }
+
+    /**
+     * Summarizing takes more heap than the items do, and every concurrent search would do it. So it returns false if the items
+     * exceed the budget of all buffers, or if they are large and another search is summarizing large ones.
+     */
+    boolean trySummarize(BufferedDocuments documents) {
+        long itemBytes = documents.sumItemBytes();
+        boolean large = itemBytes >= MIN_LARGE_SUMMARY_ITEM_BYTES;
+        if (large && (itemBytes > maxBufferBytes || !largeSummaryPermit.tryAcquire())) {
+            return false;
+        }
+        try {
+            documents.summarizeItems(format);
+            return true;
+        } finally {
+            largeSummaryPermit.release(large ? 1 : 0);
+        }
     }
 
     Semaphore getMergePermits(long inputBytes) {

@@ -85,12 +85,18 @@ public final class SegmentStore {
      * Replaces the frozen {@code buffer} by a new segment, or by a new part of {@code prefix}, which must be the newest
      * segment and hold lower keys only. {@code mutations} commit with the manifest.
      */
-    Segment writeBuffer(Layer buffer, long bufferRemovedCount, @Nullable Segment prefix, WriteBatch mutations) {
+    Segment writeBuffer(
+            BufferSnapshot buffer, long bufferRemovedCount, @Nullable Segment prefix, WriteBatch mutations) {
         boolean oldest = layers.getSegments().size() == (prefix == null ? 0 : 1);
         long removedCount =
                 Math.max(0, bufferRemovedCount) + (prefix == null ? 0 : prefix.descriptor.getRemovedCount());
-        Function<SegmentFile, Segment> write =
-                file -> writePart(file, prefix, _ -> buffer.openCursor(), oldest, _ -> removedCount, () -> {});
+        Function<SegmentFile, Segment> write = file -> writePart(
+                file,
+                prefix,
+                encoder -> buffer.openCursor(encoder::readBufferedItem),
+                oldest,
+                _ -> removedCount,
+                () -> {});
         Segment segment = prefix == null ? openFile(lastFileId.incrementAndGet(), write) : write.apply(prefix.file);
         installSegment(segment, prefix == null ? List.of() : List.of(prefix), mutations, true);
         return segment;

@@ -39,8 +39,9 @@ public class WorkspaceLayers implements AutoCloseable {
                 bufferedDocuments.add(buffered.summary());
             } else if (documentHashes == null
                     && buffered.selection().getSlotCount() >= context.format.getMinSummaryDocumentCount()) {
-                bufferedDocuments.getLast().summarizeItems(context.format);
-                layers.putSummary(workspaceKey, buffered, bufferedDocuments.getLast());
+                if (context.trySummarize(bufferedDocuments.getLast())) {
+                    layers.putSummary(workspaceKey, buffered, bufferedDocuments.getLast());
+                }
             }
         }
         for (Segment segment : view.segments()) {

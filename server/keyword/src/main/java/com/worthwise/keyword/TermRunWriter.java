@@ -4,26 +4,21 @@ import com.worthwise.keyword.analysis.Bytes;
 import com.worthwise.keyword.analysis.ChunkTerms;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Inverts {@link ChunkTerms} into a {@link TermRun}. */
 public final class TermRunWriter {
-    /** More chunks are written in parts and merged, which bounds the memory of the sort. */
-    private static final int MAX_SORTED_CHUNK_COUNT = 4096;
+    /** More postings are sorted in passes, each for a range of hashes, which bounds the memory of the sort. */
+    private static final int MAX_SORTED_POSTING_COUNT = 1 << 19;
 
-    /** A merge holds a page and a batch of each input. */
-    private static final int MAX_PART_COUNT = 16;
+    /** Each pass reads all terms, so a longer input gets larger passes instead. */
+    private static final int MAX_PASS_COUNT = 24;
 
     private TermRunWriter() {}
 
     /** The ordinal of a chunk is its index in {@code chunkTerms}. */
     public static RunSize writeRun(List<ByteBuffer> chunkTerms, RunOutput output) {
-        if (chunkTerms.size() > MAX_SORTED_CHUNK_COUNT) {
-            return mergeParts(chunkTerms, output);
-        }
         char[] lengths = new char[chunkTerms.size()];
         int postingCount = 0;
         for (int ordinal = 0; ordinal < lengths.length; ordinal++) {
@@ -31,7 +26,7 @@ public final class TermRunWriter {
             postingCount += ChunkTerms.getTermCount(chunkTerms.get(ordinal));
         }
         RunEncoder encoder = new RunEncoder(lengths, output);
-        encoder.addPostings(sortPostings(chunkTerms, postingCount), postingCount);
+        encodePostings(chunkTerms, postingCount, encoder);
         return encoder.finishRun();
     }
 
@@ -43,45 +38,51 @@ public final class TermRunWriter {
     }
 
     /** A counting sort by the high bits of the hash leaves most buckets with one term, whose postings are already in order. */
-    private static long[] sortPostings(List<ByteBuffer> chunkTerms, int postingCount) {
-        int bucketBits = Bytes.countBits(postingCount / 2);
+    private static void encodePostings(List<ByteBuffer> chunkTerms, int postingCount, RunEncoder encoder) {
+        int maxPassSize = Math.max(MAX_SORTED_POSTING_COUNT, postingCount / MAX_PASS_COUNT);
+        int bucketBits = Bytes.countBits(Math.min(postingCount, maxPassSize) / 2);
         int bucketShift = ChunkTerms.HASH_BITS - bucketBits;
-        int[] bucketEnds = new int[(1 << bucketBits) + 1];
+        // The size of each bucket, until its pass makes that the index of its next posting.
+        int[] buckets = new int[1 << bucketBits];
         for (ByteBuffer terms : chunkTerms) {
             for (int index = 0, count = ChunkTerms.getTermCount(terms); index < count; index++) {
-                bucketEnds[1 + (int) (ChunkTerms.getHash(ChunkTerms.getTerm(terms, index)) >>> bucketShift)]++;
+                buckets[(int) (ChunkTerms.getHash(ChunkTerms.getTerm(terms, index)) >>> bucketShift)]++;
             }
         }
-        for (int bucket = 1; bucket < bucketEnds.length; bucket++) {
-            bucketEnds[bucket] += bucketEnds[bucket - 1];
+        long[] postings = new long[Math.min(postingCount, maxPassSize)];
+        for (int start = 0, end = 0; start < buckets.length; start = end) {
+            int passSize = 0;
+            while (end < buckets.length && (passSize == 0 || passSize + buckets[end] <= maxPassSize)) {
+                int bucketSize = buckets[end];
+                buckets[end++] = passSize;
+                passSize += bucketSize;
+            }
+            postings = passSize > postings.length ? new long[passSize] : postings;
+            distributePostings(chunkTerms, bucketShift, start, end, buckets, postings);
+            for (int index = 1; index < passSize; index++) {
+                if (postings[index] < postings[index - 1]) {
+                    int bucket = (int) (PackedPostings.getHash(postings[index]) >>> bucketShift);
+                    Arrays.sort(postings, bucket == start ? 0 : buckets[bucket - 1], buckets[bucket]);
+                }
+            }
+            encoder.addPostings(postings, passSize);
         }
-        long[] postings = new long[postingCount];
+    }
+
+    /** Puts each posting of the buckets from {@code start} to {@code end} at its element of {@code nextIndexes}, and increments that. */
+    private static void distributePostings(
+            List<ByteBuffer> chunkTerms, int bucketShift, int start, int end, int[] nextIndexes, long[] postings) {
         for (int ordinal = 0; ordinal < chunkTerms.size(); ordinal++) {
             ByteBuffer terms = chunkTerms.get(ordinal);
             for (int index = 0, count = ChunkTerms.getTermCount(terms); index < count; index++) {
                 long term = ChunkTerms.getTerm(terms, index);
                 long hash = ChunkTerms.getHash(term);
-                postings[bucketEnds[(int) (hash >>> bucketShift)]++] =
-                        PackedPostings.createPosting(hash, ordinal, ChunkTerms.getFrequency(term));
+                int bucket = (int) (hash >>> bucketShift);
+                if (Integer.compareUnsigned(bucket - start, end - start) < 0) {
+                    postings[nextIndexes[bucket]++] =
+                            PackedPostings.createPosting(hash, ordinal, ChunkTerms.getFrequency(term));
+                }
             }
         }
-        for (int index = 1; index < postingCount; index++) {
-            if (postings[index] < postings[index - 1]) {
-                int bucket = (int) (PackedPostings.getHash(postings[index]) >>> bucketShift);
-                Arrays.sort(postings, bucket == 0 ? 0 : bucketEnds[bucket - 1], bucketEnds[bucket]);
-            }
-        }
-        return postings;
-    }
-
-    private static RunSize mergeParts(List<ByteBuffer> chunkTerms, RunOutput output) {
-        int partSize = Math.max(MAX_SORTED_CHUNK_COUNT, Math.ceilDiv(chunkTerms.size(), MAX_PART_COUNT));
-        List<MergeInput> parts = new ArrayList<>();
-        for (int start = 0; start < chunkTerms.size(); start += partSize) {
-            int end = Math.min(chunkTerms.size(), start + partSize);
-            TermRun run = createWholeRun(chunkTerms.subList(start, end));
-            parts.add(new MergeInput(run, IntStream.range(start, end).toArray(), run::readRange));
-        }
-        return TermRunMerger.mergeRuns(parts, output);
     }
 }

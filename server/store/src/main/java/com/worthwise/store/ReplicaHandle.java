@@ -26,6 +26,9 @@ public interface ReplicaHandle {
     /** Returns the database, which the runtime flushes periodically. Write to it on the loop only. */
     Database getDatabase();
 
+    /** Returns the budget under which the runtime calls {@link Store#applyChanges}. Other large writes need it too. */
+    ApplyBudget getApplyBudget();
+
     /** Returns the directory of the database. A store's own files in it are deleted together with the rows. */
     default String getDatabasePath() {
         return ReplicaFiles.getDatabasePath(getReplicaId());

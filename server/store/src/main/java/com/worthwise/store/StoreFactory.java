@@ -1,5 +1,6 @@
 package com.worthwise.store;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
@@ -52,6 +53,11 @@ public interface StoreFactory {
 
     /** Adds what the store derives from rows to {@code copiedRows}, which hold whole documents that a copy is about to write. */
     default void addDerivedData(Database database, WriteBatch copiedRows) {}
+
+    /** Returns the heap that {@link #addDerivedData} can take for the document with {@code key} and {@code documentRow}. */
+    default long estimateDerivedBytes(ByteString key, ByteString documentRow) {
+        return 0;
+    }
 
     /** Registers the store's RPC handlers. It is called once, before any replica is opened. */
     void registerHandlers(Transport transport, ReadAdmission admission);

@@ -73,6 +73,9 @@ public final class StoreCluster {
     /** Each read of a node's monotonic clock advances it by this, so that time passes within a task. */
     Duration clockStep = Duration.ZERO;
 
+    /** The most bytes that a copy has put into one write batch. */
+    long maxCopiedBatchBytes;
+
     private final Settings settings;
     private final Function<SimulatedNode, Disk> diskProvider;
     private final Transport client;
@@ -401,6 +404,12 @@ public final class StoreCluster {
         @Override
         public void addDerivedData(Database database, WriteBatch copiedRows) {
             delegate.addDerivedData(database, copiedRows);
+            maxCopiedBatchBytes = Math.max(maxCopiedBatchBytes, copiedRows.getSizeBytes());
+        }
+
+        @Override
+        public long estimateDerivedBytes(ByteString key, ByteString documentRow) {
+            return delegate.estimateDerivedBytes(key, documentRow);
         }
 
         @Override

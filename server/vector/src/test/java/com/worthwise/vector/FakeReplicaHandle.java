@@ -8,6 +8,7 @@ import com.worthwise.routing.PartitionRoute;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.ReplicaHandle;
 import java.util.concurrent.Executor;
 
@@ -46,6 +47,11 @@ final class FakeReplicaHandle implements ReplicaHandle {
     @Override
     public EventLoop getLoop() {
         return loop;
+    }
+
+    @Override
+    public ApplyBudget getApplyBudget() {
+        throw new UnsupportedOperationException("the vector store applies no changes outside the feed");
     }
 
     @Override

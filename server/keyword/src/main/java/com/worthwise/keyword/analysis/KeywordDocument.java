@@ -24,7 +24,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     private static final int TITLE_WEIGHT = 2;
 
     /** The rest of a title counts for the first chunk only, so that a long title cannot multiply a document's terms. */
-    private static final int MAX_REPEATED_TITLE_BYTES = 256;
+    public static final int MAX_REPEATED_TITLE_BYTES = 256;
 
     /** The extension of an imported page's ID, and the ID that Notion appends to a file's name. */
     private static final Pattern PAGE_FILE_SUFFIX =

@@ -19,7 +19,7 @@ import java.nio.charset.StandardCharsets;
  */
 public final class Chunker {
     private static final int MIN_SIZE = 220;
-    private static final int MAX_SIZE = 1300;
+    public static final int MAX_SIZE = 1300;
 
     /** Short, so that an edit inside a paragraph seldom changes the priority of the boundary before it. */
     private static final int PREFIX_BYTES = 12;

@@ -29,6 +29,8 @@ public record MemoryPlan(
     /** It leaves the smallest node enough for a batch of 32 MiB. */
     private static final double MAX_REQUEST_HEAP_SHARE = 0.35;
 
+    private static final int APPLY_HEAP_DIVISOR = 16;
+
     /** A replica takes 0.5 to 0.7 MiB outside the budgets, which is a third of this. */
     private static final long NODE_BYTES_PER_REPLICA = 2200 << 10;
 
@@ -66,6 +68,9 @@ public record MemoryPlan(
     private static final long CORE_LIMIT_NODE_BYTES = 768 * MIB;
 
     private static final int LIMITED_CORE_COUNT = 4;
+
+    /** Each core adds about six threads, with their stacks, buffers and queues of the collector. */
+    private static final long MIN_NODE_BYTES_PER_CORE = 48 * MIB;
 
     private static final long SMALL_HEAP_BYTES = 1020 * MIB;
     /** Below this, the cache that {@link MemoryGovernor} can withhold does not cover the peaks of the overhead. */
@@ -107,14 +112,21 @@ public record MemoryPlan(
         // A percentage, so that either -Xmx or MaxRAMPercentage in WORTHWISE_JAVA_OPTIONS overrides it.
         String heapOption = String.format(
                 Locale.ROOT, "-XX:MaxRAMPercentage=%.4f", Math.min(100, 100.0 * heapBytes / machineBytes));
+        List<String> options = new ArrayList<>(List.of(heapOption));
+        boolean minimal = totalBytes < MINIMAL_NODE_BYTES;
+        // Otherwise each thread keeps a native buffer of the size of its largest read or write.
+        options.add("-Djdk.nio.maxCachedBufferSize=" + (minimal ? 32 << 10 : 256 << 10));
+        long maxCoreCount =
+                totalBytes < CORE_LIMIT_NODE_BYTES ? LIMITED_CORE_COUNT : totalBytes / MIN_NODE_BYTES_PER_CORE;
+        if (coreCount > maxCoreCount) {
+            options.add("-XX:ActiveProcessorCount=" + maxCoreCount);
+        }
         if (!isSmallHeap(heapBytes)) {
-            return List.of(heapOption);
+            return options;
         }
         // More threads would only wait for each other on so small a heap, and each compiler thread needs native memory.
         int threadCount = Math.min(8, coreCount);
-        boolean minimal = totalBytes < MINIMAL_NODE_BYTES;
-        List<String> options = new ArrayList<>(List.of(
-                heapOption,
+        options.addAll(List.of(
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:CICompilerCount=" + (minimal ? 2 : Math.max(2, Math.ceilDiv(threadCount, 2))),
                 // An import fills the heap before the default quarter of the cores has marked it.
@@ -130,15 +142,8 @@ public record MemoryPlan(
                 "-XX:G1HeapRegionSize=2m",
                 // For memory that is freed while the process does not grow. NativeHeapTrimmer handles growth.
                 "-XX:TrimNativeHeapInterval=" + (totalBytes < FREQUENT_TRIM_NODE_BYTES ? 1000 : 30_000)));
-        if (minimal) {
-            // Otherwise each thread keeps a native buffer of the size of its largest read or write.
-            options.add("-Djdk.nio.maxCachedBufferSize=32768");
-        }
         if (totalBytes < HUGE_PAGE_NODE_BYTES) {
             options.add("-XX:-UseTransparentHugePages");
-        }
-        if (totalBytes < CORE_LIMIT_NODE_BYTES && coreCount > LIMITED_CORE_COUNT) {
-            options.add("-XX:ActiveProcessorCount=" + LIMITED_CORE_COUNT);
         }
         return options;
     }
@@ -186,6 +191,11 @@ public record MemoryPlan(
     public int getMaxReplicaCount() {
         return Math.clamp(
                 (totalBytes - MIN_OVERHEAD_BYTES) / NODE_BYTES_PER_REPLICA, MIN_REPLICA_COUNT, Integer.MAX_VALUE);
+    }
+
+    /** Returns the heap for the write batches that one store is building. They are short-lived, so no {@link HeapBudget} has them. */
+    public long getApplyBytes() {
+        return heapBytes / APPLY_HEAP_DIVISOR;
     }
 
     /** Returns the gateway's pool of {@link HeapBudget#REQUESTS}, which one request may exceed by a bounded amount. */

@@ -1,6 +1,7 @@
 package com.worthwise.store.copy;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.CopyRowsRequest;
 import com.worthwise.protocol.message.CopyRowsResponse;
@@ -14,6 +15,7 @@ import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.timing.RetryPolicy;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.DocumentRows;
 import com.worthwise.store.ReplicaDatabase;
 import com.worthwise.store.ReplicaLoop;
@@ -245,27 +247,22 @@ final class RowCopier {
 
     private void storeRows(CopyRowsResponse response) {
         tracker.requireNoLostVersion(response.getCheckpoint());
-        ReplicaCheckpoint.Builder next = mergeCheckpoints(database.getCheckpoint(), response.getCheckpoint());
-        WriteBatch mutations = new WriteBatch();
-        for (int tableIndex = 0; tableIndex < response.getTablesCount(); tableIndex++) {
-            Table table = database.getRangeTables().get(tableIndex);
-            CopyRowsResponse.TableRows rows = response.getTables(tableIndex);
-            for (int rowIndex = 0; rowIndex < rows.getKeysCount(); rowIndex++) {
-                byte[] value = rows.getValues(rowIndex).toByteArray();
-                mutations.put(table, rows.getKeys(rowIndex).toByteArray(), value);
-                if (tableIndex == 0) {
-                    next.setChunkCount(next.getChunkCount() + DocumentRows.getChunkCount(value));
-                }
+        int[] rowIndexes = new int[response.getTablesCount()];
+        CopyRowsResponse.TableRows documents =
+                rowIndexes.length == 0 ? CopyRowsResponse.TableRows.getDefaultInstance() : response.getTables(0);
+        ApplyBudget applyBudget = context.applyBudget();
+        long derivedBytes = 0;
+        for (int index = 0; index < documents.getKeysCount(); index++) {
+            ByteString key = documents.getKeys(index);
+            long addedBytes = context.factory().estimateDerivedBytes(key, documents.getValues(index));
+            if (derivedBytes > 0 && derivedBytes + addedBytes > applyBudget.getMaxPartBytes()) {
+                applyBudget.runPart(derivedBytes, () -> commitRows(response, rowIndexes, key));
+                derivedBytes = 0;
             }
+            derivedBytes += addedBytes;
         }
-        if (response.hasNextKey()) {
-            next.setCopyNextKey(ByteString.copyFrom(response.getNextKey().asReadOnlyByteBuffer()));
-        } else {
-            next.clearCopyNextKey().setCopyFinished(true);
-        }
-        context.factory().addDerivedData(database.getDatabase(), mutations);
-        database.commitBatch(mutations, next.build(), () -> {});
-        if (next.getCopyFinished()) {
+        applyBudget.runPart(derivedBytes, () -> commitRows(response, rowIndexes, null));
+        if (database.getCheckpoint().getCopyFinished()) {
             if (copiedBytes > 0) {
                 LOGGER.info(
                         "copy finished: replicaId={} copiedBytes={} elapsedMillis={}",
@@ -276,6 +273,36 @@ final class RowCopier {
             close();
             onFinished.run();
         }
+    }
+
+    /** Commits the rows of each table from its element of {@code rowIndexes}, which it advances, up to {@code endKey}, or all if that is null. */
+    private void commitRows(CopyRowsResponse response, int[] rowIndexes, @Nullable ByteString endKey) {
+        ReplicaCheckpoint.Builder next = mergeCheckpoints(database.getCheckpoint(), response.getCheckpoint());
+        WriteBatch mutations = new WriteBatch();
+        for (int tableIndex = 0; tableIndex < rowIndexes.length; tableIndex++) {
+            Table table = database.getRangeTables().get(tableIndex);
+            CopyRowsResponse.TableRows rows = response.getTables(tableIndex);
+            int rowIndex = rowIndexes[tableIndex];
+            for (;
+                    rowIndex < rows.getKeysCount()
+                            && (endKey == null || Keys.compareKeys(rows.getKeys(rowIndex), endKey) < 0);
+                    rowIndex++) {
+                byte[] value = rows.getValues(rowIndex).toByteArray();
+                mutations.put(table, rows.getKeys(rowIndex).toByteArray(), value);
+                if (tableIndex == 0) {
+                    next.setChunkCount(next.getChunkCount() + DocumentRows.getChunkCount(value));
+                }
+            }
+            rowIndexes[tableIndex] = rowIndex;
+        }
+        if (endKey != null || response.hasNextKey()) {
+            ByteString nextKey = endKey == null ? response.getNextKey() : endKey;
+            next.setCopyNextKey(ByteString.copyFrom(nextKey.asReadOnlyByteBuffer()));
+        } else {
+            next.clearCopyNextKey().setCopyFinished(true);
+        }
+        context.factory().addDerivedData(database.getDatabase(), mutations);
+        database.commitBatch(mutations, next.build(), () -> {});
     }
 
     private static ReplicaCheckpoint.Builder mergeCheckpoints(ReplicaCheckpoint local, ReplicaCheckpoint source) {

@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.ReplicaCheckpoint;
 import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ChangeBatch.DocumentChange;
 import com.worthwise.store.DocumentRows;
@@ -22,18 +23,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies feed batches to one replica, on its loop, under the start-position, range and version guards. */
 final class ChangeApplier {
-    /** A tombstone has a few hundred bytes, but can replace a row of 1 MB or thousands of chunks. */
-    private static final long MAX_REPLACED_BYTES = 8 << 20;
-
     /** The heap, besides the document key, that the removal of one chunk can take. */
     private static final int REMOVED_CHUNK_BYTES = 128;
 
@@ -43,11 +41,15 @@ final class ChangeApplier {
     private final KeyRange range;
     private final Store store;
     private final WorkspaceDeleter deleter;
+    private final ApplyBudget budget;
     private final StoreMetrics metrics;
     private long appliedChangeCount;
 
     /** The workspace deletions above the applied version that have already taken effect. */
     private final Map<ByteString, Long> earlyDeletionVersions = new HashMap<>();
+
+    /** Consecutive changes of a batch, and the heap that applying them can take. */
+    private record Part(List<Change> changes, long heapBytes) {}
 
     /** The last change of one document in a batch, and the first one. */
     private record ChangeSpan(Change first, Change last) {
@@ -70,11 +72,17 @@ final class ChangeApplier {
     }
 
     ChangeApplier(
-            ReplicaDatabase database, KeyRange range, Store store, WorkspaceDeleter deleter, StoreMetrics metrics) {
+            ReplicaDatabase database,
+            KeyRange range,
+            Store store,
+            WorkspaceDeleter deleter,
+            ApplyBudget budget,
+            StoreMetrics metrics) {
         this.database = database;
         this.range = range;
         this.store = store;
         this.deleter = deleter;
+        this.budget = budget;
         this.metrics = metrics;
     }
 
@@ -149,7 +157,8 @@ final class ChangeApplier {
         // Behind the barrier, an earlier batch may have omitted the version that a change of this one replaces.
         boolean catchingUp = batch.getMayHaveSkipped() || previous.getAppliedVersion() < previous.getBarrierVersion();
         Map<ByteString, byte @Nullable []> previousRows = new HashMap<>();
-        List<Change> part = readPreviousRows(batch, startIndex, catchingUp, previousRows);
+        Part selected = readPreviousRows(batch, startIndex, catchingUp, previousRows);
+        List<Change> part = selected.changes;
         int endIndex = startIndex + part.size();
         ReplicaCheckpoint.Builder next = advanceCheckpoint(
                 previous,
@@ -161,7 +170,9 @@ final class ChangeApplier {
                                 .build());
         List<DocumentChange> changes =
                 selectChanges(collapseChanges(part, deletionVersions), deletionVersions, previousRows);
-        commitChanges(List.copyOf(deletionVersions.keySet()), changes, next, catchingUp);
+        budget.runPart(
+                selected.heapBytes,
+                () -> commitChanges(List.copyOf(deletionVersions.keySet()), changes, next, catchingUp));
         return endIndex;
     }
 
@@ -185,37 +196,51 @@ final class ChangeApplier {
     }
 
     /**
-     * Returns the changes from {@code startIndex} until they replace {@link #MAX_REPLACED_BYTES}. It adds each of their stored rows that
-     * the feed does not describe to {@code previousRows}, as null if it is absent.
+     * Returns as many changes from {@code startIndex} on as fit a part, and at least one. A tombstone has a few hundred bytes, but can
+     * replace a row of 1 MB or thousands of chunks. It adds each stored row that the feed does not describe to {@code previousRows},
+     * as null if it is absent.
      */
-    private List<Change> readPreviousRows(
+    private Part readPreviousRows(
             FetchChangesResponse batch,
             int startIndex,
             boolean catchingUp,
             Map<ByteString, byte @Nullable []> previousRows) {
         List<Change> changes = batch.getChangesList().subList(startIndex, batch.getChangesCount());
-        Set<ByteString> keys = new HashSet<>();
+        // Only the last change of a document is applied, and it can be far larger than the first.
+        Map<ByteString, Long> derivedBytesByKey = new HashMap<>();
         int changeCount = 0;
-        for (long replacedBytes = 0;
-                changeCount < changes.size() && replacedBytes < MAX_REPLACED_BYTES;
-                changeCount++) {
+        long partBytes = 0;
+        for (; changeCount < changes.size() && partBytes < budget.getMaxPartBytes(); changeCount++) {
             Change change = changes.get(changeCount);
-            if (change.getKind() == Change.Kind.WORKSPACE_DELETION || !keys.add(change.getKey())) {
+            if (change.getKind() == Change.Kind.WORKSPACE_DELETION) {
                 continue;
             }
-            long chunkCount = change.getPrevious().getChunkCount();
-            if (catchingUp || !describesStoredRow(change, batch.getAfterVersion()) || store.needsPreviousRow(change)) {
-                byte[] row = database.getDatabase()
-                        .getValue(database.getDocumentTable(), change.getKey().toByteArray());
-                previousRows.put(change.getKey(), row);
-                replacedBytes += row == null ? 0 : row.length;
-                chunkCount = row == null ? 0 : DocumentRows.getChunkCount(row);
+            long derivedBytes = store.estimateDerivedBytes(change);
+            Long supersededBytes = derivedBytesByKey.put(change.getKey(), derivedBytes);
+            long addedBytes = derivedBytes - Objects.requireNonNullElse(supersededBytes, 0L);
+            if (partBytes > 0 && partBytes + addedBytes > budget.getMaxPartBytes()) {
+                break;
             }
-            replacedBytes +=
-                    chunkCount * (change.getKey().size() + REMOVED_CHUNK_BYTES) + store.estimateDerivedBytes(change);
+            partBytes += addedBytes;
+            if (supersededBytes == null) {
+                partBytes += readPreviousRow(change, batch.getAfterVersion(), catchingUp, previousRows);
+            }
         }
         metrics.previousRowReads.increment(previousRows.size());
-        return changes.subList(0, changeCount);
+        return new Part(changes.subList(0, changeCount), partBytes);
+    }
+
+    /** Returns the heap that replacing the stored document takes. {@code first} is the document's first change in a part. */
+    private long readPreviousRow(
+            Change first, long appliedVersion, boolean catchingUp, Map<ByteString, byte @Nullable []> previousRows) {
+        long chunkBytes = (long) first.getKey().size() + REMOVED_CHUNK_BYTES;
+        if (!catchingUp && describesStoredRow(first, appliedVersion) && !store.needsPreviousRow(first)) {
+            return chunkBytes * first.getPrevious().getChunkCount();
+        }
+        byte[] row = database.getDatabase()
+                .getValue(database.getDocumentTable(), first.getKey().toByteArray());
+        previousRows.put(first.getKey(), row);
+        return row == null ? 0 : row.length + chunkBytes * DocumentRows.getChunkCount(row);
     }
 
     static ReplicaCheckpoint.Builder advanceCheckpoint(ReplicaCheckpoint previous, FetchChangesResponse batch) {

@@ -115,7 +115,8 @@ public final class FeedFollower implements FeedFetch.Listener {
         this.listener = listener;
         WorkspaceDeleter deleter = new WorkspaceDeleter(database, tracker.getRange(), loop);
         deleter.resumeCleanup();
-        applier = new ChangeApplier(database, tracker.getRange(), store, deleter, context.metrics());
+        applier = new ChangeApplier(
+                database, tracker.getRange(), store, deleter, context.applyBudget(), context.metrics());
         sources = new FeedSources(
                 context.environment().getAddress(),
                 context.router()::isNearby,

@@ -13,15 +13,19 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Adds changes of the postings to a write batch of a {@link PostingsDatabase}, and routes them to its buffer. */
+/** Adds changes of the postings to a write batch of a {@link PostingsDatabase}, and routes them to its buffer, which consumes the batch. */
 public final class PostingsChanges implements BatchRouter {
     // No database has these tables.
     private static final Table HEADERS = new Table("postings_headers", Table.Layout.QUEUE);
     private static final Table ITEMS = new Table("postings_items", Table.Layout.QUEUE);
+
+    /** Replaces an item in its batch once the buffer has a copy, so that the heap never holds a long document's terms twice. */
+    private static final WriteBatch.Mutation ROUTED_ITEM = new WriteBatch.Delete(ITEMS, new byte[0]);
 
     /** {@code bufferedItems} returns what {@link com.worthwise.extent.LayerSet#findBufferedItem} does for a chunk of the document. */
     record Retitling(TitleChange change, Function<ChunkHash, byte @Nullable []> bufferedItems) {}
@@ -97,10 +101,15 @@ public final class PostingsChanges implements BatchRouter {
     @Override
     public WriteBatch routeBatch(WriteBatch batch, EntryBuffer buffer, List<Segment> segments) {
         WriteBatch rowMutations = new WriteBatch();
-        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+        for (ListIterator<WriteBatch.Mutation> mutations = batch.getMutations().listIterator(); mutations.hasNext(); ) {
+            WriteBatch.Mutation mutation = mutations.next();
             switch (mutation) {
                 case WriteBatch.Put put when put.table().equals(HEADERS) -> buffer.addHeader(put.key(), put.value());
-                case WriteBatch.Put put when put.table().equals(ITEMS) -> buffer.addItem(put.key(), put.value());
+                case WriteBatch.Put put
+                when put.table().equals(ITEMS) -> {
+                    buffer.addItem(put.key(), put.value());
+                    mutations.set(ROUTED_ITEM);
+                }
                 case WriteBatch.Delete delete
                 when delete.table().equals(HEADERS) -> buffer.deleteWorkspace(delete.key(), segments);
                 case WriteBatch.Delete delete when delete.table().equals(ITEMS) -> buffer.countRemovals(1);

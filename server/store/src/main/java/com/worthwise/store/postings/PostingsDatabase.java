@@ -204,6 +204,8 @@ public final class PostingsDatabase extends LayeredDatabase {
                 coverage = PostingsCoverage.parseRow(put.value());
             }
         }
+        // One document can exceed the budget of all buffers, and many replicas must not each keep such a buffer.
+        writeOverfullBuffer();
     }
 
     /** It precedes the installation of copied files, so damage is the caller's to handle. */

@@ -2,6 +2,7 @@ package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.BlockWindow;
+import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.ExtentEntry;
@@ -42,6 +43,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
     /** Those of all inputs. A cursor passes them before the documents of their workspace. */
     private final TitleChanges titleChanges = new TitleChanges();
 
+    private final List<ByteBuffer> referencedTerms = new ArrayList<>();
     private int lastInputId;
     private long preloadedBytes;
 
@@ -123,6 +125,13 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         return readers.getLast();
     }
 
+    /** The terms stay in the buffer, because a copy of one document's can take tens of MiB. */
+    @Override
+    public byte[] readBufferedItem(BufferedDocuments documents, int itemIndex) {
+        referencedTerms.add(PostingsItems.getTerms(documents, itemIndex));
+        return PostingsItems.createReference(documents, itemIndex, referencedTerms.size() - 1);
+    }
+
     @Override
     public boolean isFull(int itemCount, long documentBytes, long accessBytes) {
         return itemCount >= MAX_PAGE_CHUNK_COUNT
@@ -191,7 +200,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
             }
             input.newOrdinals[(int) payload] = chunkCount;
         } else {
-            bufferedTerms.add(PostingsItems.getTerms(item));
+            bufferedTerms.add(referencedTerms.get(PostingsItems.getReferenceIndex(item)));
         }
         chunkCount++;
     }

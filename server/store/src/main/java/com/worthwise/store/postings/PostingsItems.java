@@ -2,6 +2,7 @@ package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.BufferedDocuments;
+import com.worthwise.extent.DocumentEntry;
 import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * buffered item = chunk hash (16 bytes) | 0 | ChunkTerms
+ * reference     = chunk hash (16 bytes) | 0 | where its PostingsEncoder has the terms of a buffered item (4 bytes)
  * stored item   = chunk hash (16 bytes) | 1 | what its PageReader says about the chunk (8 bytes) | version of its entry (8 bytes)
  * </pre>
  */
@@ -31,6 +33,16 @@ final class PostingsItems {
 
     static byte[] createBufferedItem(ChunkHash hash, byte[] terms) {
         return allocateItem(hash, 0, terms.length).put(terms).array();
+    }
+
+    static byte[] createReference(BufferedDocuments documents, int itemIndex, int referenceIndex) {
+        ChunkHash hash =
+                DocumentEntry.getItemHash(documents.getItemArray(itemIndex), documents.getItemStart(itemIndex));
+        return allocateItem(hash, 0, Integer.BYTES).putInt(referenceIndex).array();
+    }
+
+    static int getReferenceIndex(byte[] reference) {
+        return ByteBuffer.wrap(reference).getInt(PAYLOAD_OFFSET);
     }
 
     static byte[] createStoredItem(ChunkHash hash, long payload, long version) {

@@ -22,6 +22,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.runtime.timing.RetryPolicy;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaDatabase;
 import com.worthwise.store.ReplicaFiles;
@@ -303,6 +304,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     @Override
     public EventLoop getLoop() {
         return loop;
+    }
+
+    @Override
+    public ApplyBudget getApplyBudget() {
+        return context.applyBudget();
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.StoreFactory;
 
 /** What all replicas of one store on a node share. */
@@ -16,6 +17,7 @@ public record StoreContext(
         StoreFactory factory,
         StoreMetrics metrics,
         Throttle copyThrottle,
+        ApplyBudget applyBudget,
         SharedResources resources) {
 
     public static StoreContext createContext(NodeContext node, StoreFactory factory, SharedResources resources) {
@@ -27,6 +29,7 @@ public record StoreContext(
                 factory,
                 new StoreMetrics(environment.getMeterRegistry(), factory.getRole()),
                 ClusterSettings.createCopyThrottle(environment),
+                new ApplyBudget(environment.getMemoryPlan().getApplyBytes()),
                 resources);
     }
 

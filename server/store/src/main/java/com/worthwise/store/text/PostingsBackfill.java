@@ -6,16 +6,19 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.store.ApplyBudget;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.store.postings.PostingsCoverage;
 import com.worthwise.store.postings.PostingsDatabase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +42,18 @@ final class PostingsBackfill {
     private final MetadataBackfill metadataBackfill;
 
     // What has changed beyond the coverage since the running step began.
-    private final Set<ByteString> changedKeys = new LinkedHashSet<>();
+    private final Set<ByteString> changedKeys = new TreeSet<>(Keys::compareKeys);
     private final Set<ByteString> deletedWorkspaceKeys = new HashSet<>();
 
     private boolean stepRunning;
     private boolean active;
 
-    /** The postings of the documents up to {@code coverage}, by document key. */
-    private record Step(Map<ByteString, WriteBatch> postingsByKey, PostingsCoverage coverage, boolean lacksMetadata) {}
+    /** The postings of the documents up to {@code coverage}, by document key. Those of {@code oversizedKeys} exceed a part, and are left to the loop. */
+    private record Step(
+            Map<ByteString, WriteBatch> postingsByKey,
+            List<ByteString> oversizedKeys,
+            PostingsCoverage coverage,
+            boolean lacksMetadata) {}
 
     PostingsBackfill(
             ReplicaHandle replica, KeywordContext context, PostingsDatabase database, DocumentIndexer indexer) {
@@ -105,6 +112,8 @@ final class PostingsBackfill {
 
     private Step prepareStep(ByteString startKey) {
         Map<ByteString, WriteBatch> postingsByKey = new LinkedHashMap<>();
+        List<ByteString> oversizedKeys = new ArrayList<>();
+        long maxPartBytes = replica.getApplyBudget().getMaxPartBytes();
         try (Database.Snapshot snapshot = database.createSnapshot();
                 DatabaseReader.Cursor cursor =
                         snapshot.openCursor(TextStore.DOCUMENTS, startKey.toByteArray(), new byte[0])) {
@@ -113,51 +122,85 @@ final class PostingsBackfill {
                     document -> indexer.indexDocument(
                             document, postingsByKey.computeIfAbsent(document.key(), _ -> new WriteBatch())));
             ByteString previousBoundary = ByteString.EMPTY;
-            for (long cost = 0; cursor.advance(); ) {
+            for (long cost = 0, stepBytes = 0; cursor.advance(); ) {
                 byte[] row = cursor.getValue();
+                ByteString key = UnsafeByteOperations.unsafeWrap(cursor.getKey());
                 // The position omits the document ID, which an erasure could not remove from it.
-                ByteString boundary = Keys.removeDocumentId(UnsafeByteOperations.unsafeWrap(cursor.getKey()));
-                if (!TextLayout.hasMetadata(row) || (cost >= STEP_COST && !boundary.equals(previousBoundary))) {
+                ByteString boundary = Keys.removeDocumentId(key);
+                boolean full = cost >= STEP_COST || stepBytes >= maxPartBytes;
+                if (!TextLayout.hasMetadata(row) || (full && !boundary.equals(previousBoundary))) {
                     reader.readBatch();
-                    return new Step(postingsByKey, new PostingsCoverage(boundary), !TextLayout.hasMetadata(row));
+                    return new Step(
+                            postingsByKey, oversizedKeys, new PostingsCoverage(boundary), !TextLayout.hasMetadata(row));
                 }
-                reader.addDocument(cursor.getKey(), row);
+                long documentBytes = PostingsSize.estimateStoredDocument(key, row);
+                if (documentBytes > maxPartBytes) {
+                    oversizedKeys.add(key);
+                } else {
+                    reader.addDocument(key.toByteArray(), row);
+                }
                 cost += DocumentReader.estimateCost(row);
+                stepBytes += documentBytes;
                 previousBoundary = boundary;
             }
             reader.readBatch();
-            return new Step(postingsByKey, PostingsCoverage.COMPLETE, false);
+            return new Step(postingsByKey, oversizedKeys, PostingsCoverage.COMPLETE, false);
         }
     }
 
+    /** It commits less than {@code step} if the documents that the loop must analyze exceed a part. */
     private void commitStep(Step step) {
+        changedKeys.addAll(step.oversizedKeys);
+        ApplyBudget budget = replica.getApplyBudget();
+        Map<ByteString, byte[]> rowsByKey = new LinkedHashMap<>();
+        PostingsCoverage coverage = step.coverage;
+        ByteString previousBoundary = ByteString.EMPTY;
+        long partBytes = 0;
+        for (ByteString key : changedKeys) {
+            byte[] row =
+                    coverage.coversDocument(key) ? database.getValue(TextStore.DOCUMENTS, key.toByteArray()) : null;
+            if (row == null) {
+                continue;
+            }
+            ByteString boundary = Keys.removeDocumentId(key);
+            long documentBytes = PostingsSize.estimateStoredDocument(key, row);
+            if (partBytes > 0
+                    && partBytes + documentBytes > budget.getMaxPartBytes()
+                    && !boundary.equals(previousBoundary)) {
+                coverage = new PostingsCoverage(boundary);
+                break;
+            }
+            rowsByKey.put(key, row);
+            partBytes += documentBytes;
+            previousBoundary = boundary;
+        }
+        PostingsCoverage nextCoverage = coverage;
+        budget.runPart(partBytes, () -> writePostings(step, rowsByKey, nextCoverage));
+        stepRunning = false;
+        changedKeys.clear();
+        deletedWorkspaceKeys.clear();
+        replica.recheckWaitingReads();
+        boolean lacksMetadata = step.lacksMetadata && coverage.equals(step.coverage);
+        if (lacksMetadata) {
+            metadataBackfill.start(Objects.requireNonNull(step.coverage.backfillKey()));
+        }
+        replica.getLoop().schedule(lacksMetadata ? METADATA_DELAY : Duration.ZERO, this::startStep);
+    }
+
+    /** Writes the postings of {@code step} that are still valid, and those of the documents in {@code rowsByKey}. */
+    private void writePostings(Step step, Map<ByteString, byte[]> rowsByKey, PostingsCoverage coverage) {
         WriteBatch batch = new WriteBatch();
         step.postingsByKey.forEach((key, postings) -> {
-            if (step.coverage.coversDocument(key)
+            if (coverage.coversDocument(key)
                     && !changedKeys.contains(key)
                     && !deletedWorkspaceKeys.contains(Keys.getWorkspaceKey(key))) {
                 postings.getMutations().forEach(batch::addMutation);
             }
         });
         DocumentReader reader = new DocumentReader(database, document -> indexer.indexDocument(document, batch));
-        for (ByteString key : changedKeys) {
-            byte[] row = step.coverage.coversDocument(key)
-                    ? database.getValue(TextStore.DOCUMENTS, key.toByteArray())
-                    : null;
-            if (row != null) {
-                reader.addDocument(key.toByteArray(), row);
-            }
-        }
+        rowsByKey.forEach((key, row) -> reader.addDocument(key.toByteArray(), row));
         reader.readBatch();
-        step.coverage.putRow(batch);
+        coverage.putRow(batch);
         database.write(batch);
-        stepRunning = false;
-        changedKeys.clear();
-        deletedWorkspaceKeys.clear();
-        replica.recheckWaitingReads();
-        if (step.lacksMetadata) {
-            metadataBackfill.start(Objects.requireNonNull(step.coverage.backfillKey()));
-        }
-        replica.getLoop().schedule(step.lacksMetadata ? METADATA_DELAY : Duration.ZERO, this::startStep);
     }
 }

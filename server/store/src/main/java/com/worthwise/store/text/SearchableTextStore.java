@@ -3,7 +3,6 @@ package com.worthwise.store.text;
 import com.google.protobuf.ByteString;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.message.Change;
-import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.ValueCache;
@@ -21,8 +20,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The store of a text replica: its rows, and the postings that are written with them. */
 final class SearchableTextStore implements Store {
-    private static final long TERM_BYTES_PER_CHUNK = 512;
-
     private final ReplicaHandle replica;
     private final PostingsDatabase database;
     private final TextStore rows;
@@ -94,7 +91,7 @@ final class SearchableTextStore implements Store {
     /** A change of the title, or a text that compresses well, has far fewer bytes than its terms. */
     @Override
     public long estimateDerivedBytes(Change change) {
-        return TERM_BYTES_PER_CHUNK * ChunkList.countChunks(change.getHeader().getChunkList());
+        return PostingsSize.estimateChange(change);
     }
 
     @Override

@@ -21,6 +21,7 @@ import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
+import com.worthwise.store.DocumentRows;
 import com.worthwise.store.ReadAdmission;
 import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
@@ -80,6 +81,12 @@ public final class TextStoreFactory implements StoreFactory {
     @Override
     public void addDerivedData(Database database, WriteBatch copiedRows) {
         new DocumentIndexer((PostingsDatabase) database, keywordContext.indexedChunks).indexCopiedRows(copiedRows);
+    }
+
+    @Override
+    public long estimateDerivedBytes(ByteString key, ByteString documentRow) {
+        return PostingsSize.estimateStoredDocument(
+                key, documentRow.substring(0, DocumentRows.PREFIX_BYTES).toByteArray());
     }
 
     @Override

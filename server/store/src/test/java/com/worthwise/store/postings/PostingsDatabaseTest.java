@@ -530,6 +530,20 @@ class PostingsDatabaseTest {
         assertThat(segments.getFirst()).isEqualTo(segments.getLast());
     }
 
+    @Test
+    void keepsNoBufferOfADocumentThatExceedsTheBudget() {
+        startNode(60_000, 0);
+
+        putPage(
+                createKey("large", 0),
+                "title",
+                "u0",
+                IntStream.range(0, 3000).mapToObj(index -> "w" + index + " ").toList());
+
+        assertThat(context.bufferBytes).hasValue(0);
+        assertPostingsMatchPages();
+    }
+
     private void startNode(long heapBytes, long cacheBytes) {
         node = simulation.startNode(ADDRESS, Settings.DEFAULTS);
         registry = new SimpleMeterRegistry();
