@@ -139,6 +139,8 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment::reportDefect,
                 metrics);
         MemoryGovernor governor = environment.getMemoryGovernor();
+        cache.limitAdmission(governor::getAdmittedIndexBytes);
+        governor.setIndexes(cache);
         extents = new ExtentContext(
                 environment.getDisk(),
                 environment.getBackgroundExecutor(),

@@ -6,7 +6,7 @@
  *
  * <p>A node with a heap below 1,020 MiB gets collector options of its own: a fixed marking threshold, and twice the
  * marking threads. As the process approaches its limit, {@link NativeHeapTrimmer} returns the free memory of malloc,
- * and {@link MemoryGovernor} shrinks the budget of the vector codes.
+ * and {@link MemoryGovernor} shrinks the budget of the vector codes, and then evicts indexes.
  */
 @NullMarked
 package com.worthwise.runtime.memory;

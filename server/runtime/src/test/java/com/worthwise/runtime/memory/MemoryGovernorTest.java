@@ -14,6 +14,7 @@ class MemoryGovernorTest {
     private final MemoryGovernor governor = new MemoryGovernor(plan);
     private long cacheBytes = plannedCacheBytes;
     private long otherBytes = 1450 * MIB - plannedCacheBytes;
+    private long indexBytes;
     private long freeResidentBytes;
     private int trimCount;
 
@@ -45,8 +46,64 @@ class MemoryGovernorTest {
         assertThat(governor.getWithheldBytes()).isZero();
     }
 
+    @Test
+    void evictsIndexesThatLeaveNoCacheAndAdmitsThemWhenTheyFitAgain() {
+        fillWithIndexes();
+        for (int step = 0; step < 30; step++) {
+            otherBytes += 10 * MIB;
+            runChecks(1);
+            assertThat(getResidentBytes()).isBetween(1450 * MIB, 1625 * MIB);
+        }
+        runChecks(10_000);
+        assertThat(governor.getAdmittedIndexBytes()).isEqualTo(indexBytes);
+
+        otherBytes -= 300 * MIB;
+        runChecks(1000);
+        assertThat(governor.getAdmittedIndexBytes()).isGreaterThan(plannedCacheBytes);
+    }
+
+    @Test
+    void waitsForAnEvictedIndexToBeFreed() {
+        fillWithIndexes();
+        otherBytes += 170 * MIB;
+        runChecks(1);
+        long remainingBytes = indexBytes;
+        assertThat(remainingBytes).isLessThan(plannedCacheBytes);
+
+        otherBytes += plannedCacheBytes - remainingBytes;
+        runChecks(10);
+
+        assertThat(indexBytes).isEqualTo(remainingBytes);
+    }
+
+    private void fillWithIndexes() {
+        cacheBytes = 0;
+        indexBytes = plannedCacheBytes;
+        governor.setIndexes(new MemoryGovernor.Indexes() {
+            @Override
+            public long getUsedNativeBytes() {
+                return indexBytes;
+            }
+
+            @Override
+            public long getSpareCodeBytes() {
+                return plannedCacheBytes - indexBytes;
+            }
+
+            @Override
+            public long getDisplaceableBytes() {
+                return 0;
+            }
+
+            @Override
+            public void evictIndexes(long maxNativeBytes) {
+                indexBytes = maxNativeBytes;
+            }
+        });
+    }
+
     private long getResidentBytes() {
-        return cacheBytes + otherBytes + freeResidentBytes;
+        return indexBytes + cacheBytes + otherBytes + freeResidentBytes;
     }
 
     private void runChecks(int checkCount) {

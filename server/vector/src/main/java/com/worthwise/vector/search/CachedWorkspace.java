@@ -48,7 +48,7 @@ final class CachedWorkspace {
     private final CheckpointWriter checkpointWriter;
     private final ByteString workspaceKey;
     private final Consumer<CachedWorkspace> dropListener;
-    private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::dropIndex);
+    private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::refuseIndex);
 
     /** Null until there is a codebook. */
     private volatile @Nullable WorkspaceIndex index;
@@ -117,7 +117,7 @@ final class CachedWorkspace {
         return reservedChunkCount >= ESSENTIAL_CHUNK_COUNT;
     }
 
-    /** Returns true if the index was dropped because even an otherwise empty budget could not hold it. */
+    /** Returns true if the index was dropped for lack of memory. */
     boolean wasRefused() {
         return refused;
     }
@@ -214,6 +214,11 @@ final class CachedWorkspace {
             releaseBuild();
             closeIndex();
         }
+    }
+
+    private void refuseIndex() {
+        refused = true;
+        dropIndex();
     }
 
     /** The index is derived from the rows, so searches scan those until it is loaded again. Called on any thread. */
@@ -436,8 +441,7 @@ final class CachedWorkspace {
                     reservation,
                     isEssential() ? IndexCache.Priority.ESSENTIAL : IndexCache.Priority.EVICTABLE,
                     getSize())) {
-                refused = true;
-                dropIndex();
+                refuseIndex();
             } else {
                 cache.lendSectionBytes(reservation, sectionBytes);
             }

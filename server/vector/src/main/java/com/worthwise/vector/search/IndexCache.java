@@ -1,16 +1,18 @@
 package com.worthwise.vector.search;
 
+import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.vector.metrics.VectorMetrics;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 
 /**
  * The memory budget of all workspace indexes of a node. Thread-safe. A reservation evicts those of lower priorities. An essential
  * one also evicts other essential ones of under half its size, so that evictions cannot form a cycle.
  */
-public final class IndexCache {
+public final class IndexCache implements MemoryGovernor.Indexes {
     /** An amount of memory on and outside the heap. */
     public record Size(long heapBytes, long nativeBytes) {
         static final Size ZERO = new Size(0, 0);
@@ -57,6 +59,7 @@ public final class IndexCache {
     private final SequencedSet<Reservation> planes = new LinkedHashSet<>();
     private final SequencedSet<Reservation> essentials = new LinkedHashSet<>();
 
+    private volatile LongSupplier admittedBytes = () -> Long.MAX_VALUE;
     private volatile Size used = Size.ZERO;
     private volatile long sectionBytes;
 
@@ -80,25 +83,37 @@ public final class IndexCache {
         return Math.min(capacity.nativeBytes, maxTotalBytes);
     }
 
+    /** Grants a new reservation only while all together stay within {@code maxNativeBytes}. A granted one may grow beyond. */
+    public void limitAdmission(LongSupplier maxNativeBytes) {
+        admittedBytes = maxNativeBytes;
+    }
+
+    @Override
     public long getUsedNativeBytes() {
         return used.nativeBytes;
     }
 
+    @Override
+    public long getDisplaceableBytes() {
+        return Math.clamp(metrics.cacheBytes.get() - sectionBytes, 0, Math.max(0, getSpareCodeBytes()));
+    }
+
+    @Override
+    public synchronized void evictIndexes(long maxNativeBytes) {
+        while (used.nativeBytes > maxNativeBytes) {
+            evictReservation();
+        }
+    }
+
     /** Sets the size of {@code reservation}. Returns false, with it released, if evictions cannot free enough. */
     synchronized boolean reserveMemory(Reservation reservation, Priority priority, Size size) {
+        long maxNativeBytes = isGranted(reservation) ? Long.MAX_VALUE : admittedBytes.getAsLong();
         releaseMemory(reservation);
-        if (!canReserve(priority, size)) {
+        if (!canReserve(priority, size, maxNativeBytes)) {
             return false;
         }
-        while (!isWithinCapacity(used.addSize(size, 1), priority)) {
-            Reservation victim = evictable.isEmpty()
-                    ? Collections.min(
-                            planes.isEmpty() ? essentials : planes,
-                            Comparator.comparingLong(other -> other.size.getTotalBytes()))
-                    : evictable.getFirst();
-            releaseMemory(victim);
-            victim.evictionAction.run();
-            metrics.indexEvictions.increment();
+        while (!isWithinCapacity(used.addSize(size, 1), priority, maxNativeBytes)) {
+            evictReservation();
         }
         reservation.size = size;
         (priority == Priority.ESSENTIAL ? essentials : priority == Priority.PLANE ? planes : evictable)
@@ -108,6 +123,7 @@ public final class IndexCache {
     }
 
     /** Returns what the indexes leave of {@code codeCacheBytes}, which can be negative. A limit on their total is a budget of its own. */
+    @Override
     public long getSpareCodeBytes() {
         return codeCacheBytes - (maxTotalBytes == Long.MAX_VALUE ? used.nativeBytes : 0);
     }
@@ -147,14 +163,18 @@ public final class IndexCache {
     /** Returns true if the plane of a small index fits without an eviction. */
     synchronized boolean hasFreeMemory(Size size) {
         return used.nativeBytes + size.nativeBytes <= codeCacheBytes
-                && isWithinCapacity(used.addSize(size, 1), Priority.EVICTABLE);
+                && isWithinCapacity(used.addSize(size, 1), Priority.EVICTABLE, admittedBytes.getAsLong());
     }
 
     synchronized boolean isGranted(Reservation reservation) {
         return reservation.size.getTotalBytes() > 0;
     }
 
-    synchronized boolean canReserve(Priority priority, Size size) {
+    boolean canReserve(Priority priority, Size size) {
+        return canReserve(priority, size, admittedBytes.getAsLong());
+    }
+
+    private synchronized boolean canReserve(Priority priority, Size size, long maxNativeBytes) {
         Size required = size;
         boolean essential = priority == Priority.ESSENTIAL;
         for (Reservation other : planes) {
@@ -165,11 +185,23 @@ public final class IndexCache {
                 required = required.addSize(other.size, 1);
             }
         }
-        return isWithinCapacity(required, priority);
+        return isWithinCapacity(required, priority, maxNativeBytes);
     }
 
-    private boolean isWithinCapacity(Size size, Priority priority) {
+    private void evictReservation() {
+        Reservation victim = evictable.isEmpty()
+                ? Collections.min(
+                        planes.isEmpty() ? essentials : planes,
+                        Comparator.comparingLong(other -> other.size.getTotalBytes()))
+                : evictable.getFirst();
+        releaseMemory(victim);
+        victim.evictionAction.run();
+        metrics.indexEvictions.increment();
+    }
+
+    private boolean isWithinCapacity(Size size, Priority priority, long maxNativeBytes) {
         return size.heapBytes <= capacity.heapBytes
+                && size.nativeBytes <= maxNativeBytes
                 && size.nativeBytes <= (priority == Priority.EVICTABLE ? maxEvictableNativeBytes : capacity.nativeBytes)
                 && size.getTotalBytes() <= maxTotalBytes;
     }

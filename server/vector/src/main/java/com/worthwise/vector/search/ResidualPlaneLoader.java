@@ -132,10 +132,13 @@ final class ResidualPlaneLoader {
         synchronized (context.cache()) {
             IndexCache cache = context.cache();
             IndexCache.Size size = new IndexCache.Size(0, computePlaneBytes(chunkCount));
-            cache.releaseMemory(firstPlane);
+            boolean essential = isEssential.getAsBoolean();
+            if (!essential) {
+                cache.releaseMemory(firstPlane);
+            }
             // The plane of a small index evicts nothing, not least its own lists.
             if (!closed
-                    && (isEssential.getAsBoolean() || cache.hasFreeMemory(size))
+                    && (essential || cache.hasFreeMemory(size))
                     && cache.reserveMemory(firstPlane, IndexCache.Priority.PLANE, size)) {
                 reservations.getFirst().releaseMemory();
             }

@@ -61,6 +61,31 @@ class IndexCacheTest {
         assertThat(shared.computeExtentCacheBytes(0)).isEqualTo(24);
     }
 
+    @Test
+    void evictsSmallIndexesThenPlanesThenTheSmallestListsForTheGovernor() {
+        reserveMemory("large", true, 1, 40);
+        reserveMemory("target", true, 1, 20);
+        reservePlane("plane", 10);
+        reserveMemory("small", false, 1, 10);
+
+        cache.evictIndexes(59);
+
+        assertThat(evictedNames).containsExactly("small", "plane", "target");
+        assertThat(cache.getUsedNativeBytes()).isEqualTo(40);
+    }
+
+    @Test
+    void onlyLoadedIndexesGrowBeyondTheAdmittedSize() {
+        IndexCache.Reservation lists = new IndexCache.Reservation(() -> {});
+        cache.reserveMemory(lists, IndexCache.Priority.ESSENTIAL, new IndexCache.Size(1, 40));
+        cache.limitAdmission(() -> 50);
+
+        assertThat(reserveMemory("target", true, 1, 11)).isFalse();
+        assertThat(reservePlane("plane", 11)).isFalse();
+        assertThat(cache.reserveMemory(lists, IndexCache.Priority.ESSENTIAL, new IndexCache.Size(1, 60)))
+                .isTrue();
+    }
+
     private boolean reserveMemory(String name, boolean essential, long heapBytes, long nativeBytes) {
         return cache.reserveMemory(
                 new IndexCache.Reservation(() -> evictedNames.add(name)),
