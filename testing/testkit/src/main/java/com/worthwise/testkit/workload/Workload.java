@@ -127,19 +127,30 @@ public final class Workload {
     }
 
     public Search createSearch(RandomGenerator random) {
-        return createSearch(workspaces.drawWorkspace(random), random);
+        return createSearch(workspaces.drawWorkspace(random), QueryFamily.PASSAGE, random);
     }
 
     /** Returns the searches that an assistant sends at once for one question. */
     public List<Search> createBurst(RandomGenerator random) {
         int workspace = workspaces.drawWorkspace(random);
-        return Stream.generate(() -> createSearch(workspace, random))
+        return Stream.generate(() -> createSearch(workspace, QueryFamily.PASSAGE, random))
                 .limit(TrafficShape.BURST_SIZE)
                 .toList();
     }
 
     /** Returns {@code count} searches in workspaces of {@code sizeClass}, or none if this worker has no traffic there. */
     public List<Search> createSearches(SizeClass sizeClass, int count, RandomGenerator random) {
+        return createSearches(sizeClass, QueryFamily.PASSAGE, count, random);
+    }
+
+    /** Returns the families whose recall is measured in {@code sizeClass}. Only a large workspace's keyword search skips postings. */
+    public List<QueryFamily> listQueryFamilies(SizeClass sizeClass) {
+        return sizeClass == SizeClass.ABOVE_100000 && traffic.searchMode() != SearchMode.VECTOR
+                ? List.of(QueryFamily.values())
+                : List.of(QueryFamily.PASSAGE);
+    }
+
+    public List<Search> createSearches(SizeClass sizeClass, QueryFamily family, int count, RandomGenerator random) {
         Corpus corpus = pages.getCorpus();
         WorkspaceSampler sampler = new WorkspaceSampler(
                 corpus,
@@ -147,7 +158,7 @@ public final class Workload {
                 workspace -> worker.ownsWorkspace(workspace) && corpus.getSizeClass(workspace) == sizeClass);
         List<Search> searches = new ArrayList<>();
         while (searches.size() < count && sampler.getTrafficShare() > 0) {
-            searches.add(createSearch(sampler.drawWorkspace(random), random));
+            searches.add(createSearch(sampler.drawWorkspace(random), family, random));
         }
         return searches;
     }
@@ -184,12 +195,15 @@ public final class Workload {
         checker.checkResponse(search, result);
     }
 
-    private Search createSearch(int workspace, RandomGenerator random) {
-        Page page = pages.readHistory(workspace, drawSlot(workspace, random))
-                .getLatest()
-                .page();
-        int wordCount = random.nextInt(traffic.minQueryWords(), traffic.maxQueryWords() + 1);
-        String query = page.createQuery(wordCount, random);
+    private Search createSearch(int workspace, QueryFamily family, RandomGenerator random) {
+        Page page = drawPage(workspace, random);
+        String query = switch (family) {
+            case PASSAGE ->
+                page.createQuery(random.nextInt(traffic.minQueryWords(), traffic.maxQueryWords() + 1), random);
+            case WORD_PAIR -> page.createQuery(2, random);
+            case UNRELATED_WORDS ->
+                page.createQuery(1, random) + " " + drawPage(workspace, random).createQuery(1, random);
+        };
         PageFilter filter = shape.filterShape() == FilterShape.REFERENCE ? null : page.createFilter(random);
         UserRange users = random.nextDouble() < traffic.principalShare()
                 ? new UserRange(random.nextInt(shape.userCount()), traffic.principalCount(), shape.userCount())
@@ -203,6 +217,12 @@ public final class Workload {
                 users,
                 filter,
                 false);
+    }
+
+    private Page drawPage(int workspace, RandomGenerator random) {
+        return pages.readHistory(workspace, drawSlot(workspace, random))
+                .getLatest()
+                .page();
     }
 
     private int drawSlot(int workspace, RandomGenerator random) {
