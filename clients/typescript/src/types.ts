@@ -176,7 +176,7 @@ export interface Hit extends Chunk {
 }
 
 export interface Explanation {
-  reason: "absent" | "readers" | "filter" | "pending" | "rejected" | "outranked" | "returned";
+  reason: "absent" | "readers" | "filter" | "pending" | "rejected" | "partial" | "outranked" | "returned";
   detail: string;
   version?: number;
   /** The deletion of the document or of its workspace. */

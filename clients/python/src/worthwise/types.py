@@ -167,7 +167,7 @@ class Context(TypedDict):
 
 
 class Explanation(TypedDict, total=False):
-    reason: Required[Literal["absent", "readers", "filter", "pending", "rejected", "outranked", "returned"]]
+    reason: Required[Literal["absent", "readers", "filter", "pending", "rejected", "partial", "outranked", "returned"]]
     detail: Required[str]
     version: int
     # The deletion of the document or of its workspace.

@@ -138,7 +138,8 @@ public final class GatewayService implements RoleService, HttpHandler {
             return null;
         } catch (ApiException e) {
             // recordRefusal counts a 429, together with those of the server.
-            return e.getCode() == ErrorCode.OVERLOADED ? e.toResponse() : createErrorResponse(route, e);
+            return addEmptyTiming(
+                    route, e.getCode() == ErrorCode.OVERLOADED ? e.toResponse() : createErrorResponse(route, e));
         }
     }
 
@@ -179,7 +180,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             }
             recordEarlyError(route, route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
             countError(route, ErrorCode.OVERLOADED);
-            return NO_CPU_RESPONSE;
+            return addEmptyTiming(route, NO_CPU_RESPONSE);
         } catch (ApiException _) {
             // It is not a request of the API, or handleRequest reports the error.
             return null;
@@ -239,7 +240,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                     request.uri(),
                     RequestTrace.parseHeaders(request.headers()),
                     permissions,
-                    createErrorResponse(route, e)));
+                    addEmptyTiming(route, createErrorResponse(route, e))));
         }
     }
 
@@ -266,7 +267,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                     HttpResponse response = failure == null
                             ? confirmTimeline(route, result)
                             : createErrorResponse(route, ApiException.fromFailure(failure));
-                    String serverTiming = timing.formatHeader(durationNanos);
+                    String serverTiming = route.isSearch() ? timing.formatHeader(durationNanos) : null;
                     if (slowLog.isLogged(response.status(), durationNanos)) {
                         slowLog.recordRequest(new SlowRequestLog.Entry(
                                 route,
@@ -353,6 +354,13 @@ public final class GatewayService implements RoleService, HttpHandler {
     private HttpResponse createErrorResponse(@Nullable Route route, ApiException error) {
         countError(route, error.getCode());
         return error.toResponse();
+    }
+
+    /** {@code refusal} is that of a request that has not reached its handler. */
+    private static HttpResponse addEmptyTiming(@Nullable Route route, HttpResponse refusal) {
+        return route != null && route.isSearch()
+                ? refusal.withHeader("server-timing", new RequestTiming().formatHeader(0))
+                : refusal;
     }
 
     private void countError(@Nullable Route route, ErrorCode code) {

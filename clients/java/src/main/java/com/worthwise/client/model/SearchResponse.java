@@ -62,7 +62,7 @@ public record SearchResponse(
     /**
      * Why the document of {@link SearchRequest#withExplainDocumentId} is or is not among the hits.
      *
-     * @param reason absent, readers, filter, pending, rejected, outranked or returned
+     * @param reason absent, readers, filter, pending, rejected, partial, outranked or returned
      * @param deletedVersion the deletion of the document or of its workspace
      * @param pendingChunkCount null, like {@code rejectedChunkCount}, unless the vector store has answered for {@code version}
      */

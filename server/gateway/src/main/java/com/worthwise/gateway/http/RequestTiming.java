@@ -1,6 +1,7 @@
 package com.worthwise.gateway.http;
 
 import com.worthwise.protocol.message.SearchDurations;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,11 @@ public final class RequestTiming {
     }
 
     /**
-     * Returns the value of {@code Server-Timing}, or null if no search has run. The phase {@code queue} is all of
+     * Returns the value of {@code Server-Timing}. The phase {@code queue} is all of
      * {@code totalNanos} outside the other phases, so the durations add up.
      */
-    public @Nullable String formatHeader(long totalNanos) {
-        SearchDurations phases = durations;
-        if (phases == null) {
-            return null;
-        }
+    public String formatHeader(long totalNanos) {
+        SearchDurations phases = Objects.requireNonNullElse(durations, SearchDurations.getDefaultInstance());
         long phaseMicros =
                 phases.getEmbedMicros() + phases.getScanMicros() + phases.getCheckMicros() + phases.getJoinMicros();
         StringBuilder header = new StringBuilder(96);

@@ -44,6 +44,12 @@ public final class DocumentExplainer {
 
     /** {@code embedding} is null, and {@code textVersion} too low, if the shard did not answer. */
     private record StoreState(@Nullable EmbeddingState embedding, long textVersion) {
+        /** Returns true only if a shard has answered that it lacks {@code version}. */
+        boolean isPending(long version, SearchMode mode) {
+            return (textVersion > 0 && textVersion < version)
+                    || (mode != SearchMode.KEYWORD && embedding != null && !isSearchable(version, SearchMode.VECTOR));
+        }
+
         boolean isSearchable(long version, SearchMode mode) {
             return (mode == SearchMode.VECTOR || textVersion >= version)
                     && (mode == SearchMode.KEYWORD
@@ -141,7 +147,9 @@ public final class DocumentExplainer {
             reason = Reason.FILTER;
             detail = "no chunk of the document, with its title, has all of phrases";
         } else if (version > result.freshness().searchableVersion()
-                && (result.partial() || !before.isSearchable(version, query.getMode()))) {
+                && (result.partial()
+                        ? before.isPending(version, query.getMode())
+                        : !before.isSearchable(version, query.getMode()))) {
             reason = Reason.PENDING;
             detail = "version " + version + " was not searchable yet: pass it as min_version to wait for it";
         } else if (query.getMode() != SearchMode.KEYWORD
@@ -149,13 +157,14 @@ public final class DocumentExplainer {
                 && embedding.getRejectedChunkCount() > 0) {
             reason = Reason.REJECTED;
             detail = "the embedder refuses chunks of the document, which only keywords can find";
+        } else if (result.partial()) {
+            reason = Reason.PARTIAL;
+            detail = "the response is partial, so the document may be in a shard that did not answer";
         } else {
             reason = Reason.OUTRANKED;
-            detail = result.partial()
-                    ? "the response is partial, so the document may be in a shard that did not answer"
-                    : result.hits().size() < query.getTopK()
-                            ? "no chunk of the document matches the query"
-                            : "no chunk of the document is among the best top_k";
+            detail = result.hits().size() < query.getTopK()
+                    ? "no chunk of the document matches the query"
+                    : "no chunk of the document is among the best top_k";
         }
         return new Explanation(reason, detail, stored, embedding);
     }

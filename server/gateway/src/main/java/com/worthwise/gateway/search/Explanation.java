@@ -26,6 +26,7 @@ record Explanation(
         FILTER,
         PENDING,
         REJECTED,
+        PARTIAL,
         OUTRANKED,
         RETURNED
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The candidates of one search, in descending score. A method is called only after the previous call's result has completed. */
 interface Ranking {
-    /** Reads enough to hand out the best {@code count} candidates. It fails if no shard answers. */
+    /** Reads enough to hand out the best {@code count} candidates. It fails if no vector shard answers. */
     CompletableFuture<?> start(int count);
 
     /** Removes and returns the next candidates, at most {@code maxCount}. Returns none if it needs {@link #refill}. */

@@ -207,10 +207,13 @@ final class ShardRanking implements Ranking {
             }
         }
         RpcException failure = answers.isEmpty() ? null : answers.getFirst().failure();
+        boolean overloaded = failure != null && failure.getStatus() == RpcStatus.OVERLOADED;
+        if (!overloaded && getStore() == Role.TEXT) {
+            // Silent text shards make the response partial, as they do in the join.
+            return;
+        }
         throw new ApiException(
-                failure != null && failure.getStatus() == RpcStatus.OVERLOADED
-                        ? ErrorCode.OVERLOADED
-                        : ErrorCode.UNAVAILABLE,
+                overloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
                 "no " + ShardTables.formatRole(getStore()) + " shard of the workspace answered in time"
                         + (failure == null ? "" : ": " + failure.getMessage()));
     }

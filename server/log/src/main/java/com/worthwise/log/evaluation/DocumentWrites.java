@@ -53,7 +53,10 @@ public final class DocumentWrites {
             return new Decision.Unchanged(Outcome.SOURCE_VERSIONS_LOST, 0);
         }
         if (operation.hasRestriction() && operation.getPatch().getReaders().equals(previous.getReaders())) {
-            return new Decision.Unchanged(DocumentRestore.createUnchangedResult(previous));
+            // A document that was never written has no version of its own.
+            return new Decision.Unchanged(DocumentRestore.createUnchangedResult(previous).toBuilder()
+                    .setVersion(previous.getVersion() > 0 ? previous.getVersion() : workspace.getLatestVersion())
+                    .build());
         }
         if (restoresLostText()) {
             return createChange(EnumSet.of(Field.TEXT));

@@ -173,10 +173,13 @@ final class TextStore {
     List<ByteString> readChunks(List<ChunkReference> chunks) {
         List<byte[]> cacheKeys = new ArrayList<>(chunks.size());
         chunks.forEach(chunk -> cacheKeys.add(createCacheKey(chunk)));
-        List<byte @Nullable []> cachedTexts = chunkCache.findValues(cacheKeys);
+        List<byte @Nullable []> cachedTexts = new ArrayList<>(chunkCache.findValues(cacheKeys));
         List<ChunkReference> missingChunks = new ArrayList<>();
         for (int index = 0; index < chunks.size(); index++) {
-            if (cachedTexts.get(index) == null) {
+            if (chunks.get(index).getChunkHash().isEmpty()) {
+                // It is the keyword candidate of a document without text.
+                cachedTexts.set(index, new byte[0]);
+            } else if (cachedTexts.get(index) == null) {
                 missingChunks.add(chunks.get(index));
             }
         }

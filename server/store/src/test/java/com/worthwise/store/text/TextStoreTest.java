@@ -67,6 +67,15 @@ class TextStoreTest {
     }
 
     @Test
+    void candidateOfADocumentWithoutTextHasAnEmptyText() {
+        applyChange(createChange("a", false));
+
+        assertThat(store.readChunks(
+                        List.of(ChunkReference.newBuilder().setDocumentKey(KEY).build())))
+                .containsExactly(ByteString.EMPTY);
+    }
+
+    @Test
     void readsEveryChunkOfABaseThatCameWithItsDelta() {
         Change base = createChange("abcdefgh", false);
         applyChange(createChange("abcxefgh", true).toBuilder()

@@ -119,8 +119,8 @@ class ContextSimulationTest {
     @ValueSource(strings = {"vector", "keyword", "hybrid"})
     void nextChunkOfAFullDocumentReplacesOneThatIsEditedDuringTheSearch(String mode) {
         workspace.putText("page", PAGE);
-        String request =
-                SEARCH.replace("'topic2'", "'topic2 topic3', 'max_hits_per_document': 1, 'mode': '" + mode + "'");
+        String request = "{'query': 'topic2 topic3', 'max_hits_per_document': 1, 'context_chunks': 1, 'mode': '%s'}"
+                .formatted(mode);
         api.waitUntilSettled();
         String bestText =
                 workspace.searchDocuments(request).listHitValues("text").getFirst();

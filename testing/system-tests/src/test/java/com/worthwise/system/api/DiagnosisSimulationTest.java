@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +93,60 @@ class DiagnosisSimulationTest {
                         .path("deleted_version")
                         .asLong())
                 .isEqualTo(workspaceVersion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vector", "keyword", "hybrid"})
+    void searchWithoutItsTextStoreIsPartialAndExplainedAsSuch(String mode) {
+        SimulatedApi api = startCluster("log=3,text=2,metadata=2,vector=2,gateway=2", SimulatedApi.GATEWAY);
+        api.workspace.putText("page", "launch plan");
+        api.waitUntilSettled();
+        List.of("text-1", "text-2").forEach(api.cluster::killNode);
+
+        Reply reply = api.workspace.searchDocuments(
+                Map.of("mode", mode, "query", "launch plan", "explain_document_id", "page"));
+
+        assertThat(reply.isPartial()).isTrue();
+        assertThat(reply.body().at("/explanation/reason").asText()).isEqualTo("partial");
+    }
+
+    @Test
+    void chunkThatReturnsAfterItsDeletionIsPendingUntilItIsEmbeddedAgain() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        api.workspace.putText("page", "launch plan");
+        api.workspace.putText("other", "lunch");
+        api.waitUntilSettled();
+        api.waitForOperation(api.client.sendRequest("POST", "/v1/admin/compactions", Map.of()));
+        api.workspace.deleteDocument("page");
+        api.waitUntilSettled();
+        api.cluster.getEmbedderNode().setHttpHandler(_ -> new CompletableFuture<>());
+        api.workspace.putText("page", "launch plan");
+        api.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(explainDocument(api.workspace, "page", "'mode': 'keyword'")
+                        .path("pending_chunk_count")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void refusedSearchHasServerTiming() {
+        SimulatedApi api = new SimulatedApi(1, Map.of());
+        api.workspace.putText("page", "plan");
+        api.client
+                .sendRequest(
+                        "PUT", "/v1/admin/workspaces/" + api.workspace.id() + "/limits", "{'searches_per_second': 1}")
+                .requireSuccess();
+        api.simulation.runFor(Duration.ofSeconds(3));
+
+        List<Reply> replies = Stream.generate(() -> api.workspace.searchDocuments("{'query': 'plan'}"))
+                .limit(10)
+                .toList();
+
+        assertThat(replies)
+                .anyMatch(reply -> reply.status() == 429)
+                .allSatisfy(reply ->
+                        assertThat(reply.headers().get("server-timing")).startsWith("queue;dur="));
     }
 
     @Test

@@ -99,6 +99,16 @@ class RestoreApiTest {
     }
 
     @Test
+    void restrictionOfAnAbsentDocumentReturnsAnExistingVersion() {
+        long version = workspace.putText("other", "one");
+
+        assertThat(writePage("restrict", "'readers': ['hr']", 200)
+                        .required("version")
+                        .asLong())
+                .isEqualTo(version);
+    }
+
+    @Test
     void mismatchCountsRestrictedDocumentsAndTombstones() {
         assertThat(readRestrictedCount()).isZero();
         writePage("put", "'text': 'one', 'readers': ['hr']", 200);
