@@ -419,3 +419,4 @@ The change was compiled, but not run.
 | Test | Change | Second reader |
 |---|---|---|
 | `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder` | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt. Every other input must still be part of a chunk | |
+| `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed. The assertion is the same | |

@@ -48,7 +48,7 @@ export class AdminClient {
 
   /** Changes the cluster's model. Repeating the running request replaces its rate limit. */
   async startReembedding(embedder: string, maxChunksPerSecond?: number): Promise<string> {
-    return this.#startOperation("reembeddings", "idempotent_write", {
+    return this.#startOperation("reembeddings", "write", {
       embedder,
       max_chunks_per_second: maxChunksPerSecond,
     });
@@ -121,7 +121,7 @@ export class AdminClient {
 
   /** Replaces all limits of the workspace. An omitted or null one gets the cluster's default. */
   async putLimits(workspaceId: string, limits: Partial<WorkspaceLimits>): Promise<WorkspaceLimits> {
-    return this.#sendRequest("PUT", `workspaces/${encodeId(workspaceId)}/limits`, "idempotent_write", limits);
+    return this.#sendRequest("PUT", `workspaces/${encodeId(workspaceId)}/limits`, "write", limits);
   }
 
   async #startOperation(collection: string, effect: Effect, body: object): Promise<string> {

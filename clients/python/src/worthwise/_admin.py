@@ -50,7 +50,7 @@ class AsyncAdminClient:
     async def start_reembedding(self, embedder: str, max_chunks_per_second: int | None = None) -> str:
         """Changes the cluster's model. Repeating the running request changes its rate limit, which None removes."""
         fields = {"embedder": embedder, "max_chunks_per_second": max_chunks_per_second}
-        return await self._start_operation("reembeddings", Effect.IDEMPOTENT_WRITE, fields)
+        return await self._start_operation("reembeddings", Effect.WRITE, fields)
 
     async def cancel_reembedding(self, max_chunks_per_second: int | None = None) -> str:
         """Starts the operation that returns the partitions of the running reembedding to the previous embedder."""
@@ -111,7 +111,7 @@ class AsyncAdminClient:
     async def put_limits(self, workspace_id: str, **limits: Unpack[WorkspaceLimits]) -> WorkspaceLimits:
         """Replaces all limits of the workspace. One that is omitted or None gets the cluster's default."""
         path = f"workspaces/{encode_id(workspace_id)}/limits"
-        return cast(WorkspaceLimits, await self._send_request("PUT", path, Effect.IDEMPOTENT_WRITE, limits))
+        return cast(WorkspaceLimits, await self._send_request("PUT", path, Effect.WRITE, limits))
 
     async def _start_operation(self, collection: str, effect: Effect, fields: Mapping[str, object]) -> str:
         body = {name: value for name, value in fields.items() if value is not None}

@@ -62,7 +62,7 @@ public final class AdminClient {
 
     /** Changes the cluster's model. Repeating the running request changes its rate limit, which null removes. */
     public String startReembedding(String embedder, @Nullable Integer maxChunksPerSecond) {
-        return startOperation("reembeddings", new ReembeddingRequest(embedder, null, maxChunksPerSecond), true);
+        return startOperation("reembeddings", new ReembeddingRequest(embedder, null, maxChunksPerSecond), false);
     }
 
     /** Starts the operation that returns the partitions of the running reembedding to the previous embedder. */
@@ -154,7 +154,7 @@ public final class AdminClient {
     /** Replaces all limits of the workspace, and returns those that are then in effect. */
     public WorkspaceLimits putLimits(String workspaceId, WorkspaceLimits limits) {
         return gateways.sendRequest(
-                ApiRequest.ofWrite("PUT", createLimitsPath(workspaceId), limits, null, true), WorkspaceLimits.class);
+                ApiRequest.ofWrite("PUT", createLimitsPath(workspaceId), limits, null, false), WorkspaceLimits.class);
     }
 
     private static String createLimitsPath(String workspaceId) {

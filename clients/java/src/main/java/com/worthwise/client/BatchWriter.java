@@ -43,7 +43,7 @@ final class BatchWriter {
                         new DocumentKey(operation.workspaceId(), operation.documentId()),
                         operation,
                         operation.isIdempotent(),
-                        operation.fields().sourceVersion() != null))
+                        operation.storesSourceVersion()))
                 .iterator());
     }
 

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.WorkspaceLimits;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.client.model.WriteResult;
 import java.io.IOException;
@@ -127,6 +128,16 @@ final class WorthwiseClientTest {
     void emptyProblemDocumentIsNoRefusal() {
         replies.addAll(List.of(new Reply(503, PROBLEM_TYPE, "", 0), ACK));
         assertThatThrownBy(() -> client.writeDocument(PUT)).hasMessageContaining("504 outcome_unknown");
+    }
+
+    @Test
+    void doesNotResendAnAdministrationRequestThatCouldUndoALaterOne() {
+        replies.addAll(List.of(DISCONNECT, DISCONNECT));
+        assertThatThrownBy(() -> client.getAdmin().startReembedding("next", null))
+                .hasMessageContaining("outcome_unknown");
+        assertThatThrownBy(() -> client.getAdmin().putLimits("w", new WorkspaceLimits(null, null, null)))
+                .hasMessageContaining("outcome_unknown");
+        assertThat(requests).hasSize(2);
     }
 
     @Test

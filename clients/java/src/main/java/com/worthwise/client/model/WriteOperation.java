@@ -43,6 +43,11 @@ public record WriteOperation(
     /** Returns whether a resend after an unknown outcome cannot apply the change twice. */
     @JsonIgnore
     public boolean isIdempotent() {
-        return ifVersion != null || fields.sourceVersion() != null;
+        return !op.equals("restrict") && (ifVersion != null || storesSourceVersion());
+    }
+
+    /** Returns true if no older write can undo this one. A {@code restrict} only compares its source version. */
+    public boolean storesSourceVersion() {
+        return !op.equals("restrict") && fields.sourceVersion() != null;
     }
 }

@@ -21,7 +21,6 @@ import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.runtime.disk.DatabaseReader;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -88,13 +87,13 @@ public final class ListingQueries {
         return response.build();
     }
 
-    /** Lists the live documents, and the tombstones that affect a later write. */
+    /** Lists the live documents and the tombstones. */
     public static ListRecordsResponse listRecords(PartitionReader reader, ListDocumentsRequest request) {
         WorkspaceRow workspace = reader.readWorkspace(request.getWorkspaceKey());
         ListRecordsResponse.Builder response =
                 ListRecordsResponse.newBuilder().setWorkspace(Changes.createWorkspaceState(workspace));
         if (!Changes.isDeleted(workspace)) {
-            collectRows(reader, request, ListingQueries::isRecord, (key, row) -> {
+            collectRows(reader, request, _ -> true, (key, row) -> {
                         Change change = reader.readChange(key, row, true);
                         if (Changes.isLost(row, change)) {
                             response.addLostDocumentKeys(key);
@@ -116,13 +115,6 @@ public final class ListingQueries {
                     .ifPresent(response::setNextAfterKey);
         }
         return response.build();
-    }
-
-    private static boolean isRecord(DocumentRow row) {
-        return row.hasHeader()
-                || row.getSourcesLost()
-                || SourceOrder.findHighestSourceVersion(row).isPresent()
-                || (row.hasReaders() && !row.getReaders().getValuesList().equals(List.of("*")));
     }
 
     /** Collects the rows that pass {@code filter}, and returns the key after which an incomplete listing continues. */

@@ -375,6 +375,17 @@ final class TransferFaultTest {
         }
     }
 
+    @Test
+    void updatedCopyLosesAPublicPageThatWasDeletedWithoutASourceVersion() throws IOException {
+        client.putDocument(sourceId, "page", DocumentWrite.ofText("text"));
+        importLines(exportSource(() -> {}), FORWARD_ALL).requireOutput();
+        client.deleteDocument(sourceId, "page");
+
+        importLines(exportSource(() -> {}), FORWARD_ALL, "--overwrite").requireOutput();
+
+        assertThat(client.getDocument(workspaceId, "page")).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void copyRefusesTheRepeatOfAnUndoneRestriction(boolean hasOlderCopy) throws IOException {

@@ -55,7 +55,11 @@ final class ExportMarkers {
 
     /** {@code line} is the latest one that was counted. */
     boolean isExported(String line) {
-        return startCount > endCount || EXPORTED_RECORD.matcher(line).lookingAt();
+        return startCount > endCount || hasExportLayout(line);
+    }
+
+    static boolean hasExportLayout(String line) {
+        return EXPORTED_RECORD.matcher(line).lookingAt();
     }
 
     /** Returns what the input lacks, after its last line. */

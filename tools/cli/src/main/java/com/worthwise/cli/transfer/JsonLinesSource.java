@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON Lines file of documents, tombstones and workspace states. The path {@code -} is standard input. */
@@ -51,6 +52,12 @@ final class JsonLinesSource implements ImportSource {
     /** The input is a pipe that does not fit the temporary directory. */
     private boolean isSinglePass;
 
+    /**
+     * The input has documents that no export printed. A line with only {@code workspace_id} and {@code deleted} can then be a delete
+     * that lacks its document ID, although {@code e4d6857} exported a deleted workspace in that form.
+     */
+    private boolean hasAmbiguousDeletion;
+
     /** With a null {@code workspaceId}, each line names its workspace. */
     JsonLinesSource(Path file, Charset encoding, @Nullable String workspaceId, boolean acceptsPartialInput) {
         this.acceptsPartialInput = acceptsPartialInput;
@@ -67,7 +74,8 @@ final class JsonLinesSource implements ImportSource {
     @Override
     public void readRecords(Consumer<ImportRecord> uploader, ImportReport report) throws IOException {
         if (!isStandardInput() && Files.isRegularFile(file)) {
-            readLines(findCancelledLines(Files.newInputStream(file)), Files.newInputStream(file), uploader, report);
+            readLines(
+                    findCancelledLines(() -> Files.newInputStream(file)), Files.newInputStream(file), uploader, report);
             return;
         }
         try (InputStream pipe = isStandardInput() ? System.in : Files.newInputStream(file);
@@ -77,7 +85,7 @@ final class JsonLinesSource implements ImportSource {
             if (isSinglePass) {
                 checkPrefix(spool.openPrefix());
             }
-            readLines(findCancelledLines(spool.openCopy()), spool.openWholeInput(), uploader, report);
+            readLines(findCancelledLines(spool::openCopy), spool.openWholeInput(), uploader, report);
         }
     }
 
@@ -130,10 +138,10 @@ final class JsonLinesSource implements ImportSource {
         }
     }
 
-    /** Closes {@code input}. */
-    private CancelledLines findCancelledLines(InputStream input) throws IOException {
+    private CancelledLines findCancelledLines(IOSupplier<InputStream> opener) throws IOException {
         CancelledLines cancelledLines = new CancelledLines();
-        try (input) {
+        boolean hasBareDeletion = false;
+        try (InputStream input = opener.get()) {
             LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_WORKSPACE_LINE_LENGTH);
             long lineNumber = 0;
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -142,11 +150,33 @@ final class JsonLinesSource implements ImportSource {
                         && !DOCUMENT_ID_FIELD.matcher(line).find()
                         && tryParseLine(line) instanceof ImportRecord.OfWorkspace record) {
                     cancelledLines.addWorkspaceLine(record, lineNumber);
+                    hasBareDeletion |= isBareDeletion(decodeLine(line));
                 }
             }
         }
         hasSeenWorkspaceId = false;
+        if (hasBareDeletion && hasUnexportedDocument(opener.get())) {
+            hasAmbiguousDeletion = true;
+            return findCancelledLines(opener);
+        }
         return cancelledLines;
+    }
+
+    /** Closes {@code input}. */
+    private boolean hasUnexportedDocument(InputStream input) throws IOException {
+        try (input) {
+            LineReader lines = new LineReader(TextInput.openReader(input, encoding), MAX_LINE_LENGTH + 1);
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                if (DOCUMENT_ID_FIELD.matcher(line).find() && !ExportMarkers.hasExportLayout(line)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private static boolean isBareDeletion(Map<String, Object> object) {
+        return object.keySet().equals(Set.of("workspace_id", "deleted")) && Boolean.TRUE.equals(object.get("deleted"));
     }
 
     /** Refuses a backup before its first write. Closes {@code prefix}. */
@@ -280,6 +310,10 @@ final class JsonLinesSource implements ImportSource {
     }
 
     private ImportRecord parseRecord(String location, String line, Map<String, Object> object) {
+        if (hasAmbiguousDeletion && isBareDeletion(object)) {
+            throw new IllegalArgumentException(
+                    "field \"document_id\" is missing; a line that deletes the whole workspace needs \"deleted_version\", which may be 0");
+        }
         boolean workspaceLine = object.containsKey("workspace_id")
                 && object.containsKey("deleted")
                 && WORKSPACE_LINE_FIELD_NAMES.containsAll(object.keySet());

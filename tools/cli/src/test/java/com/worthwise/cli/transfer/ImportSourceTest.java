@@ -205,13 +205,26 @@ final class ImportSourceTest {
     void deletionCancelsTheLinesOfAWorkspaceWhoseIdIsAFieldName() throws IOException {
         Path file = Files.writeString(directory.resolve("backup.jsonl"), """
                 {"workspace_id": "document_id", "document_id": "a", "text": "cancelled"}
-                {"workspace_id": "document_id", "deleted": true}
+                {"workspace_id": "document_id", "deleted": true, "deleted_version": 0}
                 """);
         List<ImportRecord> records = new ArrayList<>();
 
         new JsonLinesSource(file, UTF_8, null, false).readRecords(records::add, report);
 
         assertThat(records).singleElement().isInstanceOf(ImportRecord.OfWorkspace.class);
+    }
+
+    @Test
+    void deleteWithoutADocumentIdInAFeedDeletesNoWorkspace() throws IOException {
+        Path file = Files.writeString(directory.resolve("feed.jsonl"), """
+                {"workspace_id":"acme","document_id":"a","text":"secret","readers":["hr"]}
+                {"workspace_id":"acme","deleted":true}
+                """);
+
+        readSource(new JsonLinesSource(file, UTF_8, null, false));
+
+        assertThat(documents).containsOnlyKeys("a");
+        assertThat(errors.toString()).contains("feed.jsonl:2: field \"document_id\" is missing");
     }
 
     private static byte[] createArchive(Charset nameEncoding, Map<String, byte[]> contentsByName) throws IOException {
