@@ -25,6 +25,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Restarting while a machine is lost](restart-rule.md)
 - [Restarting beside a lost zone](restart-beside-lost-zone.md)
 - [Timelines, and partitions that are replaced instead of forced](timelines.md)
+- [Where a forced recovery forks](recovery-fork.md)
 - [Quarantine instead of deletion](quarantine.md)
 - [Gray failures](gray-failures.md)
 - [Repair during the outage of a zone](zone-outage-repair.md)

@@ -420,3 +420,11 @@ The change was compiled, but not run.
 |---|---|---|
 | `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder` | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt. Every other input must still be part of a chunk | |
 | `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed. The assertion is the same | |
+
+
+## With the fork of a forced recovery
+
+| Test | Change |
+|---|---|
+| `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It required a write to keep its version on a follower that crashed before it could learn of the commit, which is the bug. It now waits 2 s first, with the same assertions. `forcedRecoveryRepeatsAWrite*` has the former schedule, and requires the write under a new version |
+| `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header, which loses nothing and is not counted. The test now flips bits until one is past the header |

@@ -124,7 +124,15 @@ public interface StateMachine {
         return ByteString.EMPTY;
     }
 
-    /** Returns what a forced recovery appends for {@code command}, which is intact but follows a lost entry. */
+    /**
+     * Returns true if another command that a later leader committed in place of {@code command} can have had an effect of the same name,
+     * such as a version. A forced recovery then commits {@code command} only after the recovery command.
+     */
+    default boolean canConflictWithLostCommand(ByteString command) {
+        return false;
+    }
+
+    /** Returns what a forced recovery appends for {@code command}, which is intact but follows a lost entry or can conflict with one. */
     default ByteString createSalvagedCommand(ByteString command) {
         return command;
     }

@@ -1,6 +1,7 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.format.RowFormat;
@@ -29,6 +30,11 @@ public interface StateMachineFactory<S extends StateMachine> {
      * CORRUPT. Runs on a background thread.
      */
     ByteString readDamagedCopyBatch(Database database, ByteString request);
+
+    /** Returns the partition that a result of {@link StateMachine#describeState} describes. */
+    default PartitionLocation parseDescription(ByteString description) {
+        return PartitionLocation.getDefaultInstance();
+    }
 
     /** Like {@link StateMachine#listSplits}, for a database as in {@link #readDamagedCopyBatch}. */
     default List<StateMachine.Split> readDamagedSplits(Database database) {

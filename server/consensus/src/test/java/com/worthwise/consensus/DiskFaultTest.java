@@ -14,6 +14,7 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.simulator.SimulatedDisk;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
 final class DiskFaultTest {
     private static final String CORRUPTIONS = "worthwise.raft.corruptions";
+    private static final int WAL_HEADER_BYTES = 24;
 
     private final RaftCluster cluster;
 
@@ -42,7 +44,13 @@ final class DiskFaultTest {
         cluster.writeCommands(GROUP, 20);
         cluster.getNode(B).kill();
         SimulatedDisk disk = cluster.simulation.getDisk(B);
-        disk.corruptPath(listSegments(disk).getFirst(), cluster.simulation.getRandom());
+        String path = listSegments(disk).getFirst();
+        byte[] intact = disk.readPath(path);
+        // Damage to the header alone loses no record, and is not counted.
+        while (Arrays.equals(
+                intact, WAL_HEADER_BYTES, intact.length, disk.readPath(path), WAL_HEADER_BYTES, intact.length)) {
+            disk.corruptPath(path, cluster.simulation.getRandom());
+        }
         cluster.startNode(B);
         cluster.waitUntil("B serves", () -> cluster.isServing(GROUP, B));
         assertThat(cluster.getCounter(B, CORRUPTIONS)).isEqualTo(1);

@@ -24,6 +24,7 @@ import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaResponse;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ReportBacklogRequest;
@@ -96,6 +97,11 @@ public final class LogService implements RoleService {
             @Override
             public ByteString readDamagedCopyBatch(Database database, ByteString request) {
                 return CopyReader.readBatch(database, request, true);
+            }
+
+            @Override
+            public PartitionLocation parseDescription(ByteString description) {
+                return RecoveryCommands.parseDescription(description).getCurrent();
             }
 
             @Override

@@ -295,6 +295,17 @@ final class PartitionReplica implements StateMachine {
                 getPartition(), group.getMembership().listMembers());
     }
 
+    /** A tick assigns nothing, and every leader initializes a partition with the same plan. */
+    @Override
+    public boolean canConflictWithLostCommand(ByteString bytes) {
+        LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
+        return command.hasOutcomes()
+                || command.getOperationsCount() > 0
+                || command.hasRestore()
+                || command.getSkipVersions()
+                || (command.hasChange() && !command.getChange().hasInitialize());
+    }
+
     @Override
     public ByteString createSalvagedCommand(ByteString command) {
         return command.concat(LogCommand.newBuilder().setSalvaged(true).build().toByteString());
@@ -338,6 +349,12 @@ final class PartitionReplica implements StateMachine {
         try {
             partition = state.applyChange(index, command, group.getAppliedMembership());
         } catch (RpcException rejection) {
+            if (command.getSalvaged() && command.getChange().hasSplitPartition()) {
+                LOGGER.warn(
+                        "a forced recovery has discarded a split, so it creates no group={} from partitionId={}",
+                        command.getChange().getSplitPartition().getChildPartitionId(),
+                        group.getGroupId());
+            }
             return rejection;
         }
         LeaderWriter current = writer;

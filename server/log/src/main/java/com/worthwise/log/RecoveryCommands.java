@@ -62,9 +62,8 @@ final class RecoveryCommands {
             List<ByteString> descriptions,
             List<ByteString> recoveredDescriptions) {
         KeyRange range = partition.getRange();
-        List<PartitionDescription> surviving = descriptions.stream()
-                .map(description -> LogTables.parseMessage(PartitionDescription.parser(), description))
-                .toList();
+        List<PartitionDescription> surviving =
+                descriptions.stream().map(RecoveryCommands::parseDescription).toList();
         List<PartitionLocation> currentLocations =
                 surviving.stream().map(PartitionDescription::getCurrent).toList();
         List<PartitionLocation> knownLocations = Stream.concat(
@@ -101,6 +100,10 @@ final class RecoveryCommands {
                         .setFirstUnusedId(RandomIds.drawId(environment.createRandom()))
                         .setOwnAddress(environment.getAddress()))
                 .build();
+    }
+
+    static PartitionDescription parseDescription(ByteString description) {
+        return LogTables.parseMessage(PartitionDescription.parser(), description);
     }
 
     private static boolean isSupersededBy(PartitionDescriptor partition, PartitionLocation owner) {

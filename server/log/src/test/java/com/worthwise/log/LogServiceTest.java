@@ -301,9 +301,42 @@ final class LogServiceTest {
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
     void forcedRecoveryDoesNotReuseLostVersions(int crashOperationCount) {
         long keptVersion = cluster.write(PARTITION_ID, createPut(KEY, "kept")).getVersion();
+        // The next tick records on the follower that the write is committed.
+        cluster.simulation.runFor(Duration.ofSeconds(2));
         String survivor = cluster.listFollowers(PARTITION_ID).getFirst();
         cluster.crashNode(survivor);
         long lostVersion = cluster.write(PARTITION_ID, createPut(KEY, "lost")).getVersion();
+        forceRecovery(survivor, crashOperationCount);
+
+        assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(keptVersion);
+        long newVersion = cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion();
+        assertThat(newVersion).isGreaterThan(lostVersion);
+        FetchChangesResponse batch = cluster.simulation.waitForResult(startPoll(survivor, lostVersion, 0));
+        assertThat(batch.getChangesList()).extracting(Change::getVersion).containsExactly(newVersion);
+        assertThat(batch.getPartition().getLostVersionsList())
+                .singleElement()
+                .matches(lost -> lost.getAfterVersion() == keptVersion && lost.getBeforeVersion() == newVersion - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+    void forcedRecoveryRepeatsAWriteThatIsNotKnownToBeCommittedUnderANewVersion(int crashOperationCount) {
+        long firstVersion = cluster.write(PARTITION_ID, createPut(KEY, "kept")).getVersion();
+        String survivor = cluster.listFollowers(PARTITION_ID).getFirst();
+        cluster.crashNode(survivor);
+        forceRecovery(survivor, crashOperationCount);
+
+        long keptVersion = cluster.checkVersion(PARTITION_ID, KEY).getVersions(0);
+        FetchChangesResponse batch = cluster.simulation.waitForResult(startPoll(survivor, firstVersion, 0));
+        assertThat(batch.getChangesList()).extracting(Change::getVersion).containsExactly(keptVersion);
+        assertThat(batch.getPartition().getLostVersionsList())
+                .singleElement()
+                .matches(lost ->
+                        lost.getAfterVersion() == firstVersion - 1 && lost.getBeforeVersion() == keptVersion - 1);
+    }
+
+    /** Crashes the other members, and starts {@code survivor}. */
+    private void forceRecovery(String survivor, int crashOperationCount) {
         ADDRESSES.stream().filter(address -> !address.equals(survivor)).forEach(cluster::crashNode);
         cluster.startNode(survivor);
         cluster.simulation.runFor(Duration.ofSeconds(2));
@@ -322,15 +355,6 @@ final class LogServiceTest {
         if (!cluster.isServing(survivor, PARTITION_ID)) {
             cluster.callNode(survivor, LogMethods.FORCE_RECOVERY, request);
         }
-
-        assertThat(cluster.checkVersion(PARTITION_ID, KEY).getVersionsList()).containsExactly(keptVersion);
-        long newVersion = cluster.write(PARTITION_ID, createPut(KEY, "new")).getVersion();
-        assertThat(newVersion).isGreaterThan(lostVersion);
-        FetchChangesResponse batch = cluster.simulation.waitForResult(startPoll(survivor, lostVersion, 0));
-        assertThat(batch.getChangesList()).extracting(Change::getVersion).containsExactly(newVersion);
-        assertThat(batch.getPartition().getLostVersionsList())
-                .singleElement()
-                .matches(lost -> lost.getAfterVersion() == keptVersion && lost.getBeforeVersion() == newVersion - 1);
     }
 
     private void assertLogTimeTracksElapsedTime(long startMillis, long startNanos) {

@@ -3,7 +3,9 @@ package com.worthwise.protocol;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.KeyRange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Operations on half-open key ranges, in which an empty end key is unbounded. */
 public final class KeyRanges {
@@ -32,6 +34,19 @@ public final class KeyRanges {
         KeyRange laterStart = Keys.compareKeys(left.getStartKey(), right.getStartKey()) >= 0 ? left : right;
         KeyRange earlierEnd = compareEnds(left, right) <= 0 ? left : right;
         return createRange(laterStart.getStartKey(), earlierEnd.getEndKey());
+    }
+
+    /** Returns {@code ranges} without the keys of {@code removed}, whose start key must be in the last of them. */
+    public static List<KeyRange> subtractFromLastRange(List<KeyRange> ranges, KeyRange removed) {
+        List<KeyRange> remaining = new ArrayList<>(ranges);
+        KeyRange last = remaining.removeLast();
+        if (!last.getStartKey().equals(removed.getStartKey())) {
+            remaining.add(createRange(last.getStartKey(), removed.getStartKey()));
+        }
+        if (!removed.getEndKey().isEmpty() && containsKey(last, removed.getEndKey())) {
+            remaining.add(createRange(removed.getEndKey(), last.getEndKey()));
+        }
+        return remaining;
     }
 
     /** Returns the share of the hashes after {@code prefix} that {@code range} covers, such as of a workspace's documents. */

@@ -27,19 +27,17 @@ final class ForcedRecovery {
     private ForcedRecovery() {}
 
     /**
-     * Durably commits the whole log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a
-     * membership of this replica alone.
+     * Durably commits the log, followed by the recovery command, the intact commands after a gap in a damaged WAL, and a membership of
+     * this replica alone.
      *
-     * @param repeatedCommands commands of the log that the caller skips there. They are salvaged before those after the gap.
-     * @param requiredSnapshotIndex the index of the snapshot with which the caller skips them, or 0 if it stores none
+     * @param skipsEntries moves the commands that {@code state} has not applied behind the recovery command. The snapshot that skips
+     *     the originals is stored last: after an earlier crash, the replica waits again, and the next recovery ignores their copies.
      */
     static void makeSoleVoter(
-            ReplicaContext context,
-            ReplicaState state,
-            int highestKnownTerm,
-            RecoveryStep step,
-            Collection<ByteString> repeatedCommands,
-            long requiredSnapshotIndex) {
+            ReplicaContext context, ReplicaState state, int highestKnownTerm, RecoveryStep step, boolean skipsEntries) {
+        Collection<ByteString> repeatedCommands =
+                skipsEntries ? state.listUnappliedCommands(context.getContent()).values() : List.of();
+        long requiredSnapshotIndex = skipsEntries ? context.getContent().getLastIndex() : 0;
         ReplicaLog log = context.log();
         List<Entry> salvagedEntries = log.listSalvagedEntries();
         int term = highestKnownTerm + TERM_INCREMENT;
@@ -85,6 +83,11 @@ final class ForcedRecovery {
         entries.forEach(log::appendEntry);
         log.storeCommitIndex(membership.getIndex());
         log.syncNow();
+        if (skipsEntries) {
+            log.storeSnapshot(
+                    context.getContent().createManifest(requiredSnapshotIndex, state.machine.getAppliedIndex()));
+            log.syncNow();
+        }
     }
 
     /**

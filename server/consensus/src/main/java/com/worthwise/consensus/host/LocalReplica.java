@@ -320,7 +320,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     CompletableFuture<ReplicaSummary> getSummary() {
-        return callOnLoop(summary -> summary.complete(getLifecycle().createSummary()));
+        return callOnLoop(summary -> getLifecycle().answerSummaryRequest(summary));
     }
 
     CompletableFuture<List<ByteString>> listRecentCommands() {
@@ -333,7 +333,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     CompletableFuture<?> runRecoveryStep(RecoveryStep step) {
         if (step.hasForceAfterTerm()) {
-            return forceRecovery(step);
+            return forceRecovery(step, false);
         }
         if (step.hasRemovedMember()) {
             return changeMembership(
@@ -509,7 +509,8 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 });
     }
 
-    private CompletableFuture<?> forceRecovery(RecoveryStep step) {
+    /** @param logComplete true if the log has every entry that the group has committed */
+    CompletableFuture<?> forceRecovery(RecoveryStep step, boolean logComplete) {
         return this.<Boolean>callOnLoop(done -> {
             RecoveryStep prepared;
             try {
@@ -519,12 +520,12 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
                 return;
             }
             if (step.getNewGroupId() == 0 || step.getNewGroupId() == context.groupId()) {
-                getLifecycle().forceRecovery(prepared);
+                getLifecycle().forceRecovery(prepared, logComplete);
                 done.complete(true);
             } else {
                 Objects.requireNonNull(database).flush();
                 done.complete(true);
-                closeReplica("its partition is being replaced", () -> owner.renameReplica(this, prepared));
+                closeReplica("its partition is being replaced", () -> owner.renameReplica(this, prepared, logComplete));
             }
         });
     }
@@ -532,8 +533,8 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     /** Runs the forced recovery for which this replica was renamed. After a crash, the next start repeats it. */
     private void runPendingRecovery() {
         owner.findPendingRecovery(context.groupId()).ifPresent(step -> {
-            if (getLifecycle().hasCompleteState()) {
-                getLifecycle().forceRecovery(step);
+            if (getLifecycle().canContinueAlone()) {
+                getLifecycle().forceRecovery(step, false);
             }
             owner.clearPendingRecovery(context.groupId());
         });

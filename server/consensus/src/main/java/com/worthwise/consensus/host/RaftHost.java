@@ -88,12 +88,13 @@ public final class RaftHost {
         boolean hasPeers = files.listLiveGroupIds().stream()
                 .map(this::getRecord)
                 .anyMatch(record -> record.getInitialMembersCount() > 1 || record.getSeedAddressesCount() > 1);
-        WriteAheadLog wal = new WriteAheadLog(environment, checkpointBytes, hasPeers, metrics.walSyncs, record -> {
-            LogContent content = contentsByLogId.get(record.getLogId());
-            if (content != null) {
-                content.applyRecord(record);
-            }
-        });
+        WriteAheadLog wal = new WriteAheadLog(
+                environment, checkpointBytes, hasPeers, contentsByLogId.keySet(), metrics.walSyncs, record -> {
+                    LogContent content = contentsByLogId.get(record.getLogId());
+                    if (content != null) {
+                        content.applyRecord(record);
+                    }
+                });
         if (!wal.wasIntactAtStart()) {
             metrics.corruptions.increment();
         }
@@ -137,6 +138,7 @@ public final class RaftHost {
 
     /** Registers the node and starts the stored replicas of all other groups. Call it once. */
     public <S extends StateMachine> LocalReplicas<S> openPartitionReplicas(StateMachineFactory<S> factory) {
+        host.descriptionParser = factory::parseDescription;
         host.epochs.registerAbove(0);
         return openReplicas(groupId -> groupId != CONTROLLER_GROUP_ID, factory);
     }
@@ -335,6 +337,11 @@ public final class RaftHost {
         transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,
                 step -> getReplica(step.getGroupId()).runRecoveryStep(step).thenApply(_ -> Empty.getDefaultInstance()));
+        transport.registerHandler(
+                ConsensusMethods.FORCE_COMPLETE_LOG,
+                step -> getReplica(step.getGroupId())
+                        .forceRecovery(step, true)
+                        .thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     private CompletableFuture<ReplicaSummaries> listReplicas() {

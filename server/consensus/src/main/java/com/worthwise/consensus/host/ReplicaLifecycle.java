@@ -42,10 +42,13 @@ import com.worthwise.runtime.timing.IntervalLimiter;
 import com.worthwise.runtime.timing.RetryPolicy;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +79,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
     private static final long MEMBERSHIP_CHECK_INTERVAL_MILLIS = 1000;
     private static final Duration LOST_ENTRY_CHECK_INTERVAL = Duration.ofSeconds(1);
+    /** Below the timeout after which an operator's recovery counts the node as unreachable. */
+    private static final Duration SUMMARY_TIMEOUT = Duration.ofSeconds(1);
+
     private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
     private static final long OVERLOAD_HANDOVER_INTERVAL_MILLIS = 10_000;
     /** How long a new learner is kept although the leader does not know it. */
@@ -110,6 +116,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private boolean trusted;
     private boolean serving;
     private boolean stopping;
+    private CompletableFuture<Boolean> committedReplay = CompletableFuture.completedFuture(true);
     private boolean checkingMembershipStatus;
     private long applyingIndex;
     private long nextMembershipCheckMillis;
@@ -335,17 +342,30 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         setServing(false);
     }
 
-    ReplicaSummary createSummary() {
+    /** Completes {@code summary} once the committed commands are applied, or fails it with UNAVAILABLE if that takes long. */
+    void answerSummaryRequest(CompletableFuture<ReplicaSummary> summary) {
+        replayCommittedCommands().thenRun(() -> summary.complete(createSummary()));
+        if (!summary.isDone()) {
+            context.loop()
+                    .schedule(
+                            SUMMARY_TIMEOUT,
+                            () -> summary.completeExceptionally(new RpcException(
+                                    RpcStatus.UNAVAILABLE,
+                                    "the replica is replaying its log: " + context.describeReplica())));
+        }
+    }
+
+    private ReplicaSummary createSummary() {
         return ReplicaSummary.newBuilder()
                 .setGroupId(context.groupId())
                 .setReplica(context.self())
                 .setReport(createReport())
                 .setWaiting(restartRule != null || !fenceOwner.describeWait().isEmpty())
-                .setComplete(hasCompleteState())
-                .setStateDescription(hasCompleteState() ? state.machine.describeState() : ByteString.EMPTY)
+                .setComplete(canContinueAlone())
+                .setStateDescription(canContinueAlone() ? state.machine.describeState() : ByteString.EMPTY)
                 .setLogLost(isLogLost())
                 .setSalvagedEntryCount(context.log().listSalvagedEntries().size())
-                .setAppliedIndex(hasCompleteState() ? state.machine.getAppliedIndex() : 0)
+                .setAppliedIndex(canContinueAlone() ? state.machine.getAppliedIndex() : 0)
                 .build();
     }
 
@@ -359,7 +379,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     /** Returns {@code step} with its recovery command. Throws REJECTED if this replica cannot be forced. */
     RecoveryStep prepareRecovery(RecoveryStep step) {
-        if (!hasCompleteState()) {
+        if (!canContinueAlone()) {
             throw rejectRecovery("the replica has no complete state");
         }
         if (!leadership.getLeaderAddress().isEmpty()) {
@@ -376,41 +396,83 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
                 .build();
     }
 
-    /** Makes this replica the only voter, in a term after that of {@code step}, which {@link #prepareRecovery} has returned. */
-    void forceRecovery(RecoveryStep step) {
-        LOGGER.warn("forcing recovery: {} lastIndex={}", context.describeReplica(), content.getLastIndex());
+    /**
+     * Makes this replica the only voter, in a term after that of {@code step}, which {@link #prepareRecovery} has returned.
+     *
+     * <p>Unless {@code logComplete}, a later leader can have committed other entries in place of a partition's uncommitted ones, with the
+     * same versions or another split. They can also have been acknowledged, so they are repeated after the recovery command.
+     */
+    void forceRecovery(RecoveryStep step, boolean logComplete) {
+        LOGGER.warn(
+                "forcing recovery: {} commitIndex={} lastIndex={}",
+                context.describeReplica(),
+                content.getCommitIndex(),
+                content.getLastIndex());
         stopAllPhases("recovery was forced");
         fenceWitness.discardSealedFences();
-        int highestKnownTerm = Math.max(content.getTerm(), step.getForceAfterTerm());
-        findReplayConflict()
-                .ifPresentOrElse(
-                        conflict -> recoverFromConflict(conflict.index(), highestKnownTerm, step),
-                        () -> ForcedRecovery.makeSoleVoter(context, state, highestKnownTerm, step, List.of(), 0));
+        long keptIndex = logComplete ? content.getLastIndex() : findForkIndex();
+        NavigableMap<Long, ByteString> keptCommands = listReplayableCommands(keptIndex);
+        boolean skipsEntries =
+                keptCommands.size() < state.listUnappliedCommands(content).size()
+                        || state.findInterruptedRecoveryIndex(content).isPresent();
+        if (skipsEntries) {
+            keptCommands.forEach(this::replayCommand);
+        }
+        ForcedRecovery.makeSoleVoter(
+                context, state, Math.max(content.getTerm(), step.getForceAfterTerm()), step, skipsEntries);
         markTrusted();
         resumeRaft();
     }
 
+    /** Returns the index before the first uncommitted command that can conflict with a lost one, or else the last index. */
+    private long findForkIndex() {
+        return state.listUnappliedCommands(content).tailMap(context.log().findCommitIndex(), false).entrySet().stream()
+                .filter(command -> state.machine.canConflictWithLostCommand(command.getValue()))
+                .map(command -> command.getKey() - 1)
+                .findFirst()
+                .orElse(content.getLastIndex());
+    }
+
     /**
-     * Moves the commands from {@code conflictIndex} behind the recovery command, so that they get unused versions. The snapshot that
-     * skips the originals is stored last: after an earlier crash, the replica waits again, and the next recovery ignores these copies.
+     * Returns the unapplied commands through {@code lastIndex} that precede any replay conflict. An interrupted recovery has applied
+     * those, and has raised the commit index over the rest.
      */
-    private void recoverFromConflict(long conflictIndex, int highestKnownTerm, RecoveryStep step) {
-        NavigableMap<Long, ByteString> commands = state.listUnappliedCommands(content);
-        long lastIndex = content.getLastIndex();
-        ForcedRecovery.makeSoleVoter(
-                context,
-                state,
-                highestKnownTerm,
-                step,
-                commands.tailMap(conflictIndex).values(),
-                lastIndex);
-        commands.headMap(conflictIndex).forEach((index, command) -> {
-            applyingIndex = index;
-            state.machine.applyCommand(index, command);
-        });
-        state.database.flush();
-        context.log().storeSnapshot(content.createManifest(lastIndex, state.machine.getAppliedIndex()));
-        context.log().syncNow();
+    private NavigableMap<Long, ByteString> listReplayableCommands(long lastIndex) {
+        if (state.findInterruptedRecoveryIndex(content).isPresent()) {
+            return new TreeMap<>();
+        }
+        long endIndex =
+                findReplayConflict().map(StateMachine.ReplayConflict::index).orElse(Long.MAX_VALUE);
+        return state.listUnappliedCommands(content).headMap(Math.min(endIndex, lastIndex + 1), false);
+    }
+
+    private void replayCommand(long index, ByteString command) {
+        applyingIndex = index;
+        state.machine.applyCommand(index, command);
+    }
+
+    /**
+     * Lets a waiting partition apply its committed commands, so that an operator's recovery sees its current range and epoch, and its
+     * children. Each command is a task of its own, because a node that does not answer counts as lost.
+     */
+    private CompletableFuture<Boolean> replayCommittedCommands() {
+        if (committedReplay.isDone() && context.usesNodeEpochs() && restartRule != null && hasCompleteState()) {
+            committedReplay = new CompletableFuture<>();
+            replayNextCommand(
+                    restartRule,
+                    listReplayableCommands(content.getCommitIndex()).entrySet().iterator());
+        }
+        return committedReplay;
+    }
+
+    private void replayNextCommand(RestartRule rule, Iterator<Map.Entry<Long, ByteString>> commands) {
+        if (!rule.equals(restartRule) || !commands.hasNext()) {
+            committedReplay.complete(true);
+            return;
+        }
+        Map.Entry<Long, ByteString> command = commands.next();
+        replayCommand(command.getKey(), command.getValue());
+        context.loop().execute(() -> replayNextCommand(rule, commands));
     }
 
     /** An interrupted recovery is a conflict even if the original one is resolved, since the log has its commands twice. */
@@ -503,6 +565,9 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (reports.getReport(context.self().getAddress()).getLast().getIndex() == 0) {
             // With the copied log, this replica would otherwise count as one that never had those entries.
             context.log().storeLostPosition(lostEntries.getLostPosition());
+            if (!reports.listAddressesWithoutWal().isEmpty()) {
+                context.log().storeLostPosition(Positions.UNKNOWN_END);
+            }
             // After a restart during the copy, a prefix of the log would count as intact.
             LogPosition bestLast = reports.getReport(bestAddress).getLast();
             if (Positions.isAfter(bestLast, Positions.FIRST)) {
@@ -556,6 +621,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     boolean hasCompleteState() {
         return !content.isEmpty() && state.coversSnapshot(content.getSnapshot());
+    }
+
+    /** A consistent state is enough if the log is lost, because a forced recovery starts one from it. */
+    boolean canContinueAlone() {
+        return content.isEmpty() ? state.hasApplied(1) : hasCompleteState();
     }
 
     private void markTrusted() {

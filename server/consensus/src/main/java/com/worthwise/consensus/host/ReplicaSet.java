@@ -300,7 +300,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
     }
 
     /** Reopens a closed replica as that of the new group of {@code step}, where it runs that forced recovery. */
-    void renameReplica(LocalReplica<S> closed, RecoveryStep step) {
+    void renameReplica(LocalReplica<S> closed, RecoveryStep step, boolean logComplete) {
         LOGGER.warn("continuing as group {}: {}", step.getNewGroupId(), closed.context.describeReplica());
         synchronized (files) {
             ReplicaRecord record = closed.record.toBuilder()
@@ -308,6 +308,12 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                     .clearMembershipAtDeletion()
                     .build();
             files.renameReplica(record.toBuilder().setPendingRecovery(step).build());
+            if (logComplete) {
+                // Before the rename, a leader of the former group could still have replaced the uncommitted entries.
+                closed.context
+                        .log()
+                        .storeCommitIndex(closed.context.getContent().getLastIndex());
+            }
             nodeReplicasByGroupId.remove(closed.getGroupId());
             replicasByGroupId.remove(closed.getGroupId());
             if (!stopped) {

@@ -3,8 +3,10 @@ package com.worthwise.consensus.host;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.TrustDisksResponse;
 import com.worthwise.consensus.message.WaitingReplica;
+import com.worthwise.consensus.recovery.QuorumQuery;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
+import com.worthwise.consensus.replica.RecoveryDirectory;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
@@ -72,12 +74,14 @@ final class TrustDisksHandler {
         private final long startMillis = host.getNowMillis();
         private Set<Long> waitingGroupIds = Set.of();
         private long changeMillis = startMillis;
+        private volatile RecoveryDirectory directory = new RecoveryDirectory(Set.of(), List.of(), List.of(), Set.of());
+        private final QuorumQuery quorumQuery = new QuorumQuery(host);
 
         CompletableFuture<TrustDisksResponse> runRound() {
-            host.epochs
-                    .recordedMemberships
-                    .fetchDirectory()
-                    .thenAccept(directory -> addresses.addAll(directory.logAddresses()));
+            host.epochs.recordedMemberships.fetchDirectory().thenAccept(fetched -> {
+                addresses.addAll(fetched.logAddresses());
+                directory = fetched;
+            });
             return Futures.collectResults(
                             List.copyOf(addresses).stream().map(this::callNode).toList())
                     .thenCompose(_ -> finishRound());
@@ -111,13 +115,34 @@ final class TrustDisksHandler {
             }
             if (nowMillis - changeMillis < (groupIds.isEmpty() ? SETTLING_MILLIS : PROGRESS_TIMEOUT_MILLIS)
                     && nowMillis - startMillis < TIMEOUT_MILLIS) {
-                return Futures.createDelay(host.environment.getTimer(), ROUND_INTERVAL)
-                        .thenCompose(_ -> runRound());
+                return scheduleRound();
             }
-            return CompletableFuture.completedFuture(TrustDisksResponse.newBuilder()
+            return waitingReplicas.isEmpty()
+                    ? confirmQuorums()
+                    : CompletableFuture.completedFuture(createResponse(waitingReplicas));
+        }
+
+        /** Only a starting replica waits under the restart rule, so a group without one can lack its majority all the same. */
+        private CompletableFuture<TrustDisksResponse> confirmQuorums() {
+            return quorumQuery
+                    .listGroupsWithoutQuorum(List.copyOf(addresses), directory)
+                    .thenCompose(
+                            groups -> groups.isEmpty() || host.getNowMillis() - changeMillis >= PROGRESS_TIMEOUT_MILLIS
+                                    ? CompletableFuture.completedFuture(createResponse(groups))
+                                    : scheduleRound());
+        }
+
+        private CompletableFuture<TrustDisksResponse> scheduleRound() {
+            return Futures.createDelay(host.environment.getTimer(), ROUND_INTERVAL)
+                    .thenCompose(_ -> runRound());
+        }
+
+        private TrustDisksResponse createResponse(List<WaitingReplica> waitingReplicas) {
+            waitingReplicas.forEach(replica -> continuedGroupIds.remove(replica.getGroupId()));
+            return TrustDisksResponse.newBuilder()
                     .addAllWaitingReplicas(waitingReplicas)
                     .addAllContinuedGroupIds(continuedGroupIds)
-                    .build());
+                    .build();
         }
     }
 }

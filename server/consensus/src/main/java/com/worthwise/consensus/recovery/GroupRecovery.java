@@ -9,9 +9,10 @@ import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.consensus.replica.HostContext;
 import com.worthwise.consensus.replica.RecoveryAuthority;
 import com.worthwise.consensus.replica.ReplicaContext;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Sends the steps of an operator's recovery to the replicas of one group. */
 public final class GroupRecovery {
@@ -71,7 +73,7 @@ public final class GroupRecovery {
         }
         if (group.isLostPartition()) {
             return authority
-                    .startReplacement(groupId, ReplacePartitionRequest.Source.NOTHING)
+                    .replaceLostPartition(groupId, listSurvivingPartitions(allGroups))
                     .thenCompose(replacement -> publishReplacement(replacement, ""));
         }
         ReplicaSummary best = group.findBestReplica().orElse(null);
@@ -87,9 +89,21 @@ public final class GroupRecovery {
                     .thenApply(_ -> PartitionReplacement.getDefaultInstance());
         }
         return authority
-                .startReplacement(groupId, ReplacePartitionRequest.Source.SURVIVOR)
-                .thenCompose(replacement -> sendStep(best, step.setNewGroupId(replacement.getNewPartitionId()))
+                .startReplacement(groupId)
+                .thenCompose(replacement -> forcePartition(best, step.setNewGroupId(replacement.getNewPartitionId()))
                         .thenCompose(_ -> publishReplacement(replacement, survivorAddress)));
+    }
+
+    /** A node of cluster version 4 answers UNAVAILABLE to {@code FORCE_COMPLETE_LOG}. The ordinary step is safe for any log. */
+    private CompletableFuture<Empty> forcePartition(ReplicaSummary survivor, RecoveryStep.Builder step) {
+        if (!group.hasAllCommittedEntries()) {
+            return sendStep(survivor, step);
+        }
+        return sendStep(survivor, ConsensusMethods.FORCE_COMPLETE_LOG, step)
+                .exceptionallyCompose(
+                        failure -> RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE
+                                ? sendStep(survivor, step)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<PartitionReplacement> publishReplacement(
@@ -100,16 +114,29 @@ public final class GroupRecovery {
     }
 
     private RecoveryStep.Builder createForceStep(List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
-        List<ByteString> descriptions = allGroups.stream()
-                // A replica that a recovery has removed can have a longer log than the leader.
-                .flatMap(other -> other.findLeader().or(other::findBestReplica).stream())
+        List<ByteString> descriptions = streamDescribedReplicas(allGroups)
                 .map(ReplicaSummary::getStateDescription)
-                .filter(description -> !description.isEmpty())
                 .toList();
         return RecoveryStep.newBuilder()
                 .setForceAfterTerm(group.getHighestTerm())
                 .addAllStateDescriptions(descriptions)
                 .addAllRecoveredDescriptions(recoveredDescriptions);
+    }
+
+    private List<PartitionLocation> listSurvivingPartitions(List<GroupSummary> allGroups) {
+        return streamDescribedReplicas(allGroups)
+                .map(replica -> host.descriptionParser.apply(replica.getStateDescription()).toBuilder()
+                        .addMemberAddresses(replica.getReplica().getAddress())
+                        .build())
+                .filter(location -> location.getEpoch() != 0)
+                .toList();
+    }
+
+    private static Stream<ReplicaSummary> streamDescribedReplicas(List<GroupSummary> allGroups) {
+        return allGroups.stream()
+                // A replica that a recovery has removed can have a longer log than the leader.
+                .flatMap(other -> other.findLeader().or(other::findBestReplica).stream())
+                .filter(replica -> !replica.getStateDescription().isEmpty());
     }
 
     /** Lets the replicas that wait under the restart rule skip the unreachable members, if a majority is intact. */
@@ -140,11 +167,16 @@ public final class GroupRecovery {
     }
 
     private CompletableFuture<Empty> sendStep(ReplicaSummary replica, RecoveryStep.Builder step) {
+        return sendStep(replica, ConsensusMethods.RUN_RECOVERY_STEP, step);
+    }
+
+    private CompletableFuture<Empty> sendStep(
+            ReplicaSummary replica, RpcMethod<RecoveryStep, Empty> method, RecoveryStep.Builder step) {
         return host.environment
                 .getTransport()
                 .call(
                         replica.getReplica().getAddress(),
-                        ConsensusMethods.RUN_RECOVERY_STEP,
+                        method,
                         step.setGroupId(group.groupId()).build(),
                         STEP_TIMEOUT);
     }

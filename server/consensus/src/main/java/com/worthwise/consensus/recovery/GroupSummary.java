@@ -57,6 +57,10 @@ record GroupSummary(
                 .reduce(recordedMembership.getPosition().getTerm(), Math::max);
     }
 
+    boolean hasQuorum() {
+        return findLeader().isPresent() || hasIntactMajority();
+    }
+
     /** Returns true if the reachable voters that have their state can elect a leader. */
     boolean hasIntactMajority() {
         return isMembershipKnown()

@@ -37,6 +37,8 @@ public final class LostNodeRecovery {
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final long TIMEOUT_MILLIS = 45_000;
+    /** A rejection that lasts this long needs another command. Until then, the controller can just lack a new leader's report. */
+    private static final long REJECTION_TIMEOUT_MILLIS = 10_000;
 
     /** A parent that has just recovered can still replay a split, which creates further replicas of the child. */
     private static final int SETTLING_ROUND_COUNT = 4;
@@ -54,6 +56,7 @@ public final class LostNodeRecovery {
     private final Set<ByteString> recoveredDescriptions = new CopyOnWriteArraySet<>();
     private int settledRoundCount;
     private volatile String lastStepFailure = "";
+    private volatile long rejectionDeadlineMillis = Long.MAX_VALUE;
 
     public LostNodeRecovery(HostContext host, String lostAddress, boolean dataLossAccepted, LossReport report) {
         this.report = report;
@@ -103,7 +106,7 @@ public final class LostNodeRecovery {
         groups.forEach(group -> affectedGroupIds.add(group.groupId()));
         // No partition can finish the restart rule before the controller registers its nodes.
         List<GroupSummary> nextGroups = groups.stream()
-                .filter(group -> group.groupId() == ReplicaContext.CONTROLLER_GROUP_ID && !hasQuorum(group))
+                .filter(group -> group.groupId() == ReplicaContext.CONTROLLER_GROUP_ID && !group.hasQuorum())
                 .findFirst()
                 .map(List::of)
                 .orElse(groups);
@@ -114,17 +117,21 @@ public final class LostNodeRecovery {
                                 && group.hasIntactMajority()
                                 && group.findLeader().isEmpty());
         settledRoundCount =
-                awaitsElection || nextGroups.stream().anyMatch(LostNodeRecovery::hasQuorum) ? 0 : settledRoundCount + 1;
+                awaitsElection || nextGroups.stream().anyMatch(GroupSummary::hasQuorum) ? 0 : settledRoundCount + 1;
         boolean settled = settledRoundCount >= SETTLING_ROUND_COUNT;
-        if ((settled && nextGroups.stream().allMatch(this::isRefused)) || host.getNowMillis() >= deadlineMillis) {
-            return CompletableFuture.completedFuture(createResponse(groups));
-        }
         // A survivor that has missed a split has rows of the lost child, so empty partitions are created last.
         boolean onlyLostPartitions = nextGroups.stream().allMatch(GroupSummary::isLostPartition);
+        if (!onlyLostPartitions) {
+            rejectionDeadlineMillis = Long.MAX_VALUE;
+        }
+        if ((settled && nextGroups.stream().allMatch(this::isRefused))
+                || host.getNowMillis() >= Math.min(deadlineMillis, rejectionDeadlineMillis)) {
+            return CompletableFuture.completedFuture(createResponse(groups));
+        }
         List<CompletableFuture<Empty>> steps = new ArrayList<>();
         for (GroupSummary group : nextGroups) {
             GroupRecovery recovery = new GroupRecovery(host, group);
-            if (hasQuorum(group)) {
+            if (group.hasQuorum()) {
                 steps.add(recovery.releaseWaitingReplicas()
                         .thenCompose(_ -> recovery.removeMember(
                                 group.findMember(lostAddress).orElseThrow())));
@@ -143,6 +150,10 @@ public final class LostNodeRecovery {
                 .exceptionally(failure -> {
                     lastStepFailure =
                             String.valueOf(Futures.unwrapFailure(failure).getMessage());
+                    if (onlyLostPartitions && RpcException.fromFailure(failure).getStatus() == RpcStatus.REJECTED) {
+                        rejectionDeadlineMillis =
+                                Math.min(rejectionDeadlineMillis, host.getNowMillis() + REJECTION_TIMEOUT_MILLIS);
+                    }
                     LOGGER.info("a recovery step will be repeated: {}", lastStepFailure);
                     return List.of();
                 })
@@ -162,12 +173,8 @@ public final class LostNodeRecovery {
         directory.indexMemberships().forEach(recordedMemberships::putIfAbsent);
     }
 
-    private static boolean hasQuorum(GroupSummary group) {
-        return group.findLeader().isPresent() || group.hasIntactMajority();
-    }
-
     private boolean isRefused(GroupSummary group) {
-        return !dataLossAccepted && !hasQuorum(group) && !group.hasAllCommittedEntries();
+        return !dataLossAccepted && !group.hasQuorum() && !group.hasAllCommittedEntries();
     }
 
     private Empty recordReplacement(PartitionReplacement replacement) {

@@ -51,6 +51,10 @@ public final class ConsensusMethods {
 
     public static final RpcMethod<RecoveryStep, Empty> RUN_RECOVERY_STEP =
             new RpcMethod<>(121, "raft_run_recovery_step", RecoveryStep.parser(), Empty.parser());
+    /** A step with {@code force_after_term}, for a recipient whose log has every entry that its group has committed. */
+    public static final RpcMethod<RecoveryStep, Empty> FORCE_COMPLETE_LOG =
+            new RpcMethod<>(134, "raft_force_complete_log", RecoveryStep.parser(), Empty.parser());
+
     public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
             new RpcMethod<>(110, "raft_read_rows", ReadRowsRequest.parser(), ReadRowsResponse.parser());
 

@@ -1,7 +1,9 @@
 package com.worthwise.consensus.replica;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
@@ -9,11 +11,14 @@ import com.worthwise.runtime.timing.BatchScale;
 import com.worthwise.transfer.FileTransfers;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** What the replicas of a node share. Thread-safe. */
 public final class HostContext {
     public volatile RecoveryAuthority recoveryAuthority = RecoveryAuthority.NONE;
+    public volatile Function<ByteString, PartitionLocation> descriptionParser =
+            _ -> PartitionLocation.getDefaultInstance();
 
     public final NodeEnvironment environment;
     public final FileTransfers fileTransfers;

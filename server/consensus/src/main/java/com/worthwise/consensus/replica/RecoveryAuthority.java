@@ -1,9 +1,10 @@
 package com.worthwise.consensus.replica;
 
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,13 +28,18 @@ public interface RecoveryAuthority {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** Allocates the ID of the partition that replaces {@code partitionId}. Without a survivor, it also creates that partition. */
-    default CompletableFuture<PartitionReplacement> startReplacement(
-            long partitionId, ReplacePartitionRequest.Source source) {
-        if (source == ReplacePartitionRequest.Source.NOTHING) {
-            return CompletableFuture.failedFuture(new RpcException(
-                    RpcStatus.REJECTED, "no reachable replica has a complete state: group=" + partitionId));
-        }
+    /**
+     * Creates the partition that replaces {@code partitionId}, which has no usable replica. Fails with REJECTED while one of {@code
+     * survivors} or a quarantined replica has any of its keys.
+     */
+    default CompletableFuture<PartitionReplacement> replaceLostPartition(
+            long partitionId, List<PartitionLocation> survivors) {
+        return CompletableFuture.failedFuture(new RpcException(
+                RpcStatus.REJECTED, "no reachable replica has a complete state: group=" + partitionId));
+    }
+
+    /** Allocates the ID under which a replica of {@code partitionId} continues. */
+    default CompletableFuture<PartitionReplacement> startReplacement(long partitionId) {
         return CompletableFuture.completedFuture(PartitionReplacement.newBuilder()
                 .setPartitionId(partitionId)
                 .setNewPartitionId(partitionId)

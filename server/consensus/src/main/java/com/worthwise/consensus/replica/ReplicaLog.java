@@ -98,7 +98,9 @@ public final class ReplicaLog {
             throw new IllegalStateException("cannot append a log entry: index=" + index + " commitIndex="
                     + content.getCommitIndex() + " lastIndex=" + content.getLastIndex());
         }
-        appendRecord(createEntryRecord(entry));
+        // A forced recovery after a restart keeps the versions only of the entries that are known to be committed.
+        appendRecord(createEntryRecord(entry)
+                .setHardState(WalRecord.HardState.newBuilder().setCommitIndex(content.getCommitIndex())));
         forgetSyncedEntries();
         while (!unsyncedEntries.isEmpty() && unsyncedEntries.getLast().index() >= index) {
             unsyncedEntries.removeLast();
@@ -121,8 +123,11 @@ public final class ReplicaLog {
         return entryCount;
     }
 
-    /** Returns the position at which the log ended before damage shortened it, or the default instance. */
+    /** Returns the position at which the log ended before damage shortened it, {@link Positions#UNKNOWN_END}, or the default instance. */
     public LogPosition getLostPosition() {
+        if (salvaged.isEndUnknown()) {
+            return Positions.UNKNOWN_END;
+        }
         return Positions.isAfter(salvaged.getLastPosition(), content.getLastPosition())
                 ? salvaged.getLastPosition()
                 : LogPosition.getDefaultInstance();
@@ -130,7 +135,9 @@ public final class ReplicaLog {
 
     /** Blocks until it is durable that this replica may have acknowledged the entries through {@code position}. */
     public void storeLostPosition(LogPosition position) {
-        if (Positions.isAfter(position, salvaged.getLastPosition())) {
+        if (position.equals(Positions.UNKNOWN_END)
+                ? !salvaged.isEndUnknown()
+                : Positions.isAfter(position, salvaged.getLastPosition())) {
             storeSalvagedRecords(
                     List.of(WalRecord.newBuilder().setLostPosition(position).build()));
         }
@@ -153,6 +160,11 @@ public final class ReplicaLog {
             previousTerm = entry.getTerm();
         }
         storeSalvagedRecords(records);
+    }
+
+    /** Returns the commit index, or a higher one from the records that follow damage in the WAL. */
+    public long findCommitIndex() {
+        return Math.max(content.getCommitIndex(), salvaged.findCommitIndex(content.getLastPosition()));
     }
 
     /** Returns the intact entries that a gap separates from the log. */

@@ -65,6 +65,14 @@ public final class MemberReports {
         return reportsByAddress.values();
     }
 
+    /** Returns the nodes whose log can have reached any position, because a WAL was lost. */
+    public List<String> listAddressesWithoutWal() {
+        return reportsByAddress.keySet().stream()
+                .filter(address -> getReport(address).getLostPosition().equals(Positions.UNKNOWN_END))
+                .sorted()
+                .toList();
+    }
+
     /** Returns the default instance if nobody has heard of the group. */
     public MembershipRecord getNewestCommittedMembership() {
         return Memberships.findNewestCommitted(reportsByAddress.values());

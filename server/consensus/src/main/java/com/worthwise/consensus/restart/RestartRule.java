@@ -110,6 +110,9 @@ public final class RestartRule {
         if (!reason.isEmpty()) {
             return reason;
         }
+        if (!reports.listAddressesWithoutWal().isEmpty()) {
+            return LostEntryCheck.describeMissingWals(context.groupId(), reports);
+        }
         return soleVoterWaitReason.isEmpty() ? "no member knows this replica yet" : soleVoterWaitReason;
     }
 
@@ -142,6 +145,7 @@ public final class RestartRule {
             return;
         }
         boolean founding = !initialMembers.isEmpty()
+                && reports.listAddressesWithoutWal().isEmpty()
                 && reports.getNewestCommittedMembership().getVotersCount() == 0;
         boolean needsNoExistingMember = (founding && context.groupId() == ReplicaContext.CONTROLLER_GROUP_ID)
                 || Memberships.isSoleVoter(reports.getNewestCommittedMembership(), context.self());

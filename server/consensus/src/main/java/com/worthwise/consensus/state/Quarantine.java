@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +28,7 @@ public final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
     private static final String DIRECTORY = "raft/quarantine";
     private static final String TRASH_PATH = DIRECTORY + "/deleted";
-    private static final Pattern NAME_PATTERN = Pattern.compile("(\\d+)-[0-9a-f]{16}");
+    private static final Pattern NAME_PATTERN = Pattern.compile("\\d+-[0-9a-f]{16}");
 
     private final Disk disk;
     private final Map<String, QuarantinedReplica> replicasByName = new ConcurrentSkipListMap<>();
@@ -38,15 +37,19 @@ public final class Quarantine {
         this.disk = disk;
         disk.deletePath(TRASH_PATH);
         for (String name : disk.listDirectory(DIRECTORY)) {
-            Matcher matcher = NAME_PATTERN.matcher(name);
-            if (matcher.matches()) {
-                replicasByName.put(name, readReplica(name, Long.parseUnsignedLong(matcher.group(1))));
+            if (NAME_PATTERN.matcher(name).matches()) {
+                replicasByName.put(name, readReplica(name, parseGroupId(name)));
             }
         }
     }
 
     public static String formatName(long groupId, long logId) {
         return Long.toUnsignedString(groupId) + "-" + HexFormat.of().toHexDigits(logId);
+    }
+
+    /** Returns the group ID in a result of {@link #formatName}. */
+    public static long parseGroupId(String name) {
+        return Long.parseUnsignedLong(name.substring(0, name.indexOf('-')));
     }
 
     static String getPath(String name) {

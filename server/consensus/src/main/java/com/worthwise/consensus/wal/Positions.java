@@ -7,6 +7,9 @@ public final class Positions {
     /** The position of the snapshot that every group starts from. */
     public static final LogPosition FIRST = createPosition(1, 1);
 
+    /** The lost position of a log whose WAL manifest is gone. It is before every real position, so cluster version 4 ignores it. */
+    public static final LogPosition UNKNOWN_END = createPosition(0, Long.MAX_VALUE);
+
     private Positions() {}
 
     public static LogPosition createPosition(int term, long index) {

@@ -24,12 +24,18 @@ public final class SalvagedLog {
     private LogPosition lastPosition = LogPosition.getDefaultInstance();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
     private int term;
+    private boolean endUnknown;
 
     SalvagedLog() {}
 
     /** Returns the most up-to-date position that the log is known to have had. */
     public LogPosition getLastPosition() {
         return lastPosition;
+    }
+
+    /** Returns true if the log can have reached any position, because the WAL has lost its manifest. */
+    public boolean isEndUnknown() {
+        return endUnknown;
     }
 
     /** Returns the default instance if no snapshot follows the damage. */
@@ -52,6 +58,16 @@ public final class SalvagedLog {
                 : null;
     }
 
+    /** Returns the index through which the records after {@code last} prove a log that ends there to be committed. */
+    public long findCommitIndex(LogPosition last) {
+        // Entries of one term come from one leader.
+        return recordsByIndex.tailMap(last.getIndex(), false).values().stream()
+                .filter(record -> record.getEntry().getTerm() == last.getTerm())
+                .mapToLong(record -> Math.min(record.getHardState().getCommitIndex(), last.getIndex()))
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the entries after {@code position}, across gaps, without those that a later term must have replaced. */
     public List<Entry> listEntriesAfter(LogPosition position) {
         List<Entry> entries = new ArrayList<>();
@@ -68,6 +84,10 @@ public final class SalvagedLog {
 
     /** The result is the same for any order of the records. */
     void addRecord(WalRecord record) {
+        if (record.getLostPosition().equals(Positions.UNKNOWN_END)) {
+            endUnknown = true;
+            return;
+        }
         Entry entry = record.getEntry();
         term = Math.max(term, record.getHardState().getTerm());
         raiseLastPosition(record.getLostPosition());
@@ -96,8 +116,16 @@ public final class SalvagedLog {
                 .setSnapshot(snapshot)
                 .setHardState(WalRecord.HardState.newBuilder().setTerm(term))
                 .build();
-        return Stream.concat(Stream.of(summary), recordsByIndex.values().stream())
-                .toList();
+        Stream<WalRecord> summaries =
+                endUnknown ? Stream.of(createUnknownEndRecord(logId), summary) : Stream.of(summary);
+        return Stream.concat(summaries, recordsByIndex.values().stream()).toList();
+    }
+
+    static WalRecord createUnknownEndRecord(long logId) {
+        return WalRecord.newBuilder()
+                .setLogId(logId)
+                .setLostPosition(Positions.UNKNOWN_END)
+                .build();
     }
 
     private void raiseLastPosition(LogPosition position) {

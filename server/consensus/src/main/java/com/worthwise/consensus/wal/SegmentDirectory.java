@@ -53,10 +53,7 @@ final class SegmentDirectory {
      */
     boolean replaySegments(Consumer<WalRecord> consumer, WalSalvage salvage) {
         disk.deletePath(SPARE_DIRECTORY);
-        List<Long> numbers = disk.listDirectory(SEGMENT_DIRECTORY).stream()
-                .filter(name -> name.matches("\\d{16}"))
-                .map(Long::valueOf)
-                .toList();
+        List<Long> numbers = listSegmentNumbers();
         firstNumber = manifest.getFirstSegment();
         if (!numbers.isEmpty() && (!manifest.wasFound() || numbers.getFirst() < firstNumber)) {
             firstNumber = numbers.getFirst();
@@ -93,6 +90,22 @@ final class SegmentDirectory {
             }
         }
         return removeTail(numbers, 0, false, scan, salvage);
+    }
+
+    /** Returns true if a release without a manifest wrote any segment. */
+    boolean predatesManifest() {
+        return listSegmentNumbers().stream().anyMatch(number -> {
+            try (SegmentFile segment = openSegment(number)) {
+                return segment.predatesManifest();
+            }
+        });
+    }
+
+    private List<Long> listSegmentNumbers() {
+        return disk.listDirectory(SEGMENT_DIRECTORY).stream()
+                .filter(name -> name.matches("\\d{16}"))
+                .map(Long::valueOf)
+                .toList();
     }
 
     /** Reads a segment without changing it. */

@@ -35,6 +35,7 @@ final class SegmentFile implements AutoCloseable {
     }
 
     private static final int MAGIC = 0x5757414c;
+    private static final int FIRST_VERSION_WITH_MANIFEST = 3;
     private static final int HEADER_BYTES = 24;
     private static final int FRAME_HEADER_BYTES = 8;
     private static final int SCAN_BUFFER_BYTES = 64 << 10;
@@ -51,6 +52,8 @@ final class SegmentFile implements AutoCloseable {
     private final ByteBuffer buffer;
     private final CRC32C checksum = new CRC32C();
     private int salt;
+
+    private boolean predatesManifest;
 
     /** The offset of the buffer's first byte. */
     private long fileOffset;
@@ -131,6 +134,11 @@ final class SegmentFile implements AutoCloseable {
     void sync() {
         writeBuffer();
         file.sync();
+    }
+
+    /** Returns true if the header is intact, and is from a release that kept no {@link WalManifest}. */
+    boolean predatesManifest() {
+        return readHeader() && predatesManifest;
     }
 
     /** Passes the records before the first invalid frame to {@code consumer}. */
@@ -223,7 +231,9 @@ final class SegmentFile implements AutoCloseable {
                 || header.flip().getInt() != MAGIC) {
             return false;
         }
-        StoredFormat.WRITE_AHEAD_LOG.checkReadable(header.getInt(), "WAL segment " + number);
+        int formatVersion = header.getInt();
+        StoredFormat.WRITE_AHEAD_LOG.checkReadable(formatVersion, "WAL segment " + number);
+        predatesManifest = formatVersion < FIRST_VERSION_WITH_MANIFEST;
         if (header.getLong() != number) {
             return false;
         }

@@ -16,12 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Group commit for many logs. Thread-safe. Appending only queues a record: the WAL's own event loop serializes all queued
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog {
     private record Waiter(long sequence, Runnable callback) {}
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int SEGMENTS_PER_CHECKPOINT = 8;
     private static final int MAX_SEGMENT_COUNT = 8 * SEGMENTS_PER_CHECKPOINT;
     private static final long MIN_SEGMENT_BYTES = 2 << 20;
@@ -93,11 +97,13 @@ public final class WriteAheadLog {
      *
      * @param checkpointBytes how much is written before {@link #needsCheckpoint} asks a log to move its pin
      * @param hasPeers if false, a read error is thrown, since no other node can replace the unreadable records
+     * @param liveLogIds the logs that have a replica record, which is written only once a manifest is durable
      */
     public WriteAheadLog(
             NodeEnvironment environment,
             long checkpointBytes,
             boolean hasPeers,
+            Set<Long> liveLogIds,
             Timer syncTimer,
             Consumer<WalRecord> replayConsumer) {
         this.environment = environment;
@@ -107,7 +113,15 @@ public final class WriteAheadLog {
         this.manifest = new WalManifest(environment.getDisk(), environment.createRandom(), hasPeers);
         this.salvage = new WalSalvage(environment.getDisk(), manifest);
         this.directory = new SegmentDirectory(environment.getDisk(), manifest, SEGMENTS_PER_CHECKPOINT);
-        this.intactAtStart = directory.replaySegments(replayConsumer, salvage);
+        boolean manifestLost = !manifest.wasFound() && !liveLogIds.isEmpty() && !directory.predatesManifest();
+        if (manifestLost) {
+            LOGGER.error(
+                    "raft/wal-manifest is missing or damaged, so the logs of {} replicas can lack acknowledged entries",
+                    liveLogIds.size());
+            liveLogIds.forEach(
+                    logId -> salvage.storeRecords(logId, List.of(SalvagedLog.createUnknownEndRecord(logId))));
+        }
+        this.intactAtStart = directory.replaySegments(replayConsumer, salvage) && !manifestLost;
         this.segment = directory.createSegment();
         this.firstSegment = directory.getFirstNumber();
         this.currentSegment = directory.getLastNumber();

@@ -117,6 +117,7 @@ final class TemporaryReadErrorTest {
                 environment,
                 256 << 10,
                 true,
+                Set.of(),
                 node.getMeterRegistry().timer("syncs"),
                 record -> replayedEntries.add(record.getEntry()));
     }

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
@@ -169,7 +170,7 @@ final class WriteAheadLogTest {
     private WriteAheadLog createWal() {
         replayedRecords.clear();
         return new WriteAheadLog(
-                node, CHECKPOINT_BYTES, true, node.getMeterRegistry().timer("syncs"), replayedRecords::add);
+                node, CHECKPOINT_BYTES, true, Set.of(), node.getMeterRegistry().timer("syncs"), replayedRecords::add);
     }
 
     private static List<WalRecord> createRecords(long firstIndex, long lastIndex) {

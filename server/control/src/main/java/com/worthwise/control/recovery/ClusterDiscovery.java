@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 
 /** Collects what the running nodes know about the cluster, for an operator's recovery. It needs no controller leader. Thread-safe. */
 public final class ClusterDiscovery {
@@ -168,18 +169,30 @@ public final class ClusterDiscovery {
         });
     }
 
-    /** Throws REJECTED if {@code nodes} has the name at several addresses. */
+    /** Finds a node by its name or address, or else by its host. Throws REJECTED if that matches several addresses. */
     static Optional<NodeDescriptor> findNode(List<NodeDescriptor> nodes, String nameOrAddress) {
+        return findOnlyNode(
+                        nodes,
+                        nameOrAddress,
+                        node -> node.getName().equals(nameOrAddress)
+                                || node.getAddress().equals(nameOrAddress))
+                .or(() -> findOnlyNode(
+                        nodes,
+                        nameOrAddress,
+                        node -> node.getAddress()
+                                .substring(0, Math.max(0, node.getAddress().lastIndexOf(':')))
+                                .equalsIgnoreCase(nameOrAddress)));
+    }
+
+    private static Optional<NodeDescriptor> findOnlyNode(
+            List<NodeDescriptor> nodes, String nameOrAddress, Predicate<NodeDescriptor> filter) {
         Map<String, NodeDescriptor> matchesByAddress = new TreeMap<>();
-        nodes.stream()
-                .filter(node -> node.getName().equals(nameOrAddress)
-                        || node.getAddress().equals(nameOrAddress))
-                .forEach(node -> matchesByAddress.put(node.getAddress(), node));
+        nodes.stream().filter(filter).forEach(node -> matchesByAddress.put(node.getAddress(), node));
         if (matchesByAddress.size() > 1) {
             throw new RpcException(
                     RpcStatus.REJECTED,
-                    "the nodes at " + matchesByAddress.keySet() + " have had the name \"" + nameOrAddress
-                            + "\": give the address instead");
+                    "\"" + nameOrAddress + "\" matches the nodes at " + matchesByAddress.keySet()
+                            + ": give the address instead");
         }
         return matchesByAddress.values().stream().findFirst();
     }

@@ -55,7 +55,13 @@ public final class LostNodeHandler {
                     .or(() -> ClusterDiscovery.findNode(known.getRemovedNodesList(), request.getNode()))
                     .orElseThrow(() -> new RpcException(
                             RpcStatus.REJECTED,
-                            "no reachable controller replica knows a node named \"" + request.getNode() + "\""));
+                            "no reachable controller replica knows a node named \"" + request.getNode()
+                                    + "\": the known nodes are "
+                                    + known.getNodesList().stream()
+                                            .map(NodeDescriptor::getName)
+                                            .distinct()
+                                            .sorted()
+                                            .toList()));
             LossReport report = getLossReport(lost, known);
             DeclareNodeLostRequest declaration = DeclareNodeLostRequest.newBuilder()
                     .setNode(lost)

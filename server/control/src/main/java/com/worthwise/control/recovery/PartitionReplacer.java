@@ -1,6 +1,7 @@
 package com.worthwise.control.recovery;
 
 import com.worthwise.control.message.ControllerCommand;
+import com.worthwise.control.message.PartitionRecord;
 import com.worthwise.control.message.PlannedPartition;
 import com.worthwise.control.node.NodeRegistry;
 import com.worthwise.control.partition.ClusterObserver;
@@ -75,20 +76,35 @@ public final class PartitionReplacer {
                                     .thenApply(_ -> replacement
                                             .setNewPartitionId(parent.partitionId)
                                             .build()))
-                            .orElseGet(() -> planEmptyPartition(lost, request, replacement));
+                            .orElseGet(() -> replaceLostRanges(lost, request, replacement));
                 });
+    }
+
+    /** The keys after a surviving descendant belonged to a partition that nobody knows. They get a record, which is replaced in turn. */
+    private CompletableFuture<PartitionReplacement> replaceLostRanges(
+            TrackedPartition lost, ReplacePartitionRequest request, PartitionReplacement.Builder replacement) {
+        List<KeyRange> ranges = new LostRanges(registry, partitions).listRanges(lost, request);
+        if (ranges.size() == 1) {
+            return planEmptyPartition(lost, ranges.getFirst(), request, replacement);
+        }
+        return context.allocateIds(1, partitions.getHighestKnownId())
+                .thenCompose(partitionId ->
+                        partitions.savePartition(partitions.trackPartition(PartitionRecord.newBuilder()
+                                .setLocation(lost.location.toBuilder()
+                                        .setPartitionId(partitionId)
+                                        .setRange(ranges.getLast())
+                                        .clearLeaderAddress())
+                                .addAllMembers(lost.members)
+                                .build())))
+                .thenCompose(_ -> replaceLostRanges(lost, request, replacement));
     }
 
     /** Makes the plan durable. {@code ClusterBootstrap} then creates the partition, also under a later leader. */
     private CompletableFuture<PartitionReplacement> planEmptyPartition(
-            TrackedPartition lost, ReplacePartitionRequest request, PartitionReplacement.Builder replacement) {
-        // The directory can predate a split whose child has survived.
-        List<TrackedPartition> overlapping = partitions.listPartitions(lost.location.getRange());
-        KeyRange range = overlapping.size() == 1
-                ? lost.location.getRange()
-                : KeyRanges.createRange(
-                        lost.location.getRange().getStartKey(),
-                        overlapping.get(1).location.getRange().getStartKey());
+            TrackedPartition lost,
+            KeyRange range,
+            ReplacePartitionRequest request,
+            PartitionReplacement.Builder replacement) {
         long highestEpoch = request.getRecoveredPartitionsList().stream()
                 .filter(location -> KeyRanges.isOverlapping(range, location.getRange()))
                 .mapToLong(PartitionLocation::getEpoch)

@@ -12,6 +12,7 @@ import com.worthwise.protocol.message.AdoptNodeRequest;
 import com.worthwise.protocol.message.JoinTimelineRequest;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.ReplacePartitionRequest;
@@ -135,22 +136,30 @@ public final class TimelineCoordinator implements RecoveryAuthority {
     }
 
     @Override
-    public CompletableFuture<PartitionReplacement> startReplacement(
-            long partitionId, ReplacePartitionRequest.Source source) {
-        ReplacePartitionRequest.Builder request =
-                ReplacePartitionRequest.newBuilder().setPartitionId(partitionId).setSource(source);
-        if (source == ReplacePartitionRequest.Source.SURVIVOR) {
-            // A survivor can continue while the controller is down, under an ID that no controller has allocated.
-            return callController(ControlMethods.REPLACE_PARTITION, request.build())
-                    .exceptionally(_ -> PartitionReplacement.newBuilder()
-                            .setPartitionId(partitionId)
-                            .setNewPartitionId(
-                                    RandomIds.drawId(context.environment().createRandom()))
-                            .build());
-        }
-        if (context.timeline().hasBackup()) {
-            request.setSource(ReplacePartitionRequest.Source.BACKUP);
-        }
+    public CompletableFuture<PartitionReplacement> startReplacement(long partitionId) {
+        ReplacePartitionRequest request = ReplacePartitionRequest.newBuilder()
+                .setPartitionId(partitionId)
+                .setSource(ReplacePartitionRequest.Source.SURVIVOR)
+                .build();
+        // A survivor can continue while the controller is down, under an ID that no controller has allocated.
+        return callController(ControlMethods.REPLACE_PARTITION, request)
+                .exceptionally(_ -> PartitionReplacement.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setNewPartitionId(
+                                RandomIds.drawId(context.environment().createRandom()))
+                        .build());
+    }
+
+    @Override
+    public CompletableFuture<PartitionReplacement> replaceLostPartition(
+            long partitionId, List<PartitionLocation> survivors) {
+        ReplacePartitionRequest.Builder request = ReplacePartitionRequest.newBuilder()
+                .setPartitionId(partitionId)
+                .setSource(
+                        context.timeline().hasBackup()
+                                ? ReplacePartitionRequest.Source.BACKUP
+                                : ReplacePartitionRequest.Source.NOTHING)
+                .addAllSurvivingPartitions(survivors);
         return context.peerDiscovery()
                 .queryNodes()
                 .thenApply(this::requireNoForeignLogNode)

@@ -44,7 +44,7 @@ final class MissedSplits {
             if (!PartitionEpochs.hasLaterRecovery(lastEpoch, survivor.getEpoch())
                     && !startKey.equals(recovered.getRange().getStartKey())
                     && KeyRanges.containsKey(ownedRanges.getLast(), startKey)) {
-                ownedRanges = subtractFromLastRange(ownedRanges, survivor.getRange());
+                ownedRanges = KeyRanges.subtractFromLastRange(ownedRanges, survivor.getRange());
                 locations.add(survivor);
             }
         }
@@ -70,18 +70,6 @@ final class MissedSplits {
                         .addAllChildren(locations)
                         .build(),
                 children);
-    }
-
-    private static List<KeyRange> subtractFromLastRange(List<KeyRange> ranges, KeyRange removed) {
-        List<KeyRange> remaining = new ArrayList<>(ranges);
-        KeyRange last = remaining.removeLast();
-        if (!last.getStartKey().equals(removed.getStartKey())) {
-            remaining.add(KeyRanges.createRange(last.getStartKey(), removed.getStartKey()));
-        }
-        if (!removed.getEndKey().isEmpty() && KeyRanges.containsKey(last, removed.getEndKey())) {
-            remaining.add(KeyRanges.createRange(removed.getEndKey(), last.getEndKey()));
-        }
-        return remaining;
     }
 
     /** Transitions and backfills are aborted, because their shards can be a survivor's shards by now. */

@@ -65,7 +65,6 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     private static final long TICK_INTERVAL_MILLIS = 250;
     private static final long IDLE_TICK_INTERVAL_MILLIS = 1000;
     private static final long MAX_CUT_OVER_LAG_MILLIS = 1000;
-    private static final long SOURCE_RETRY_TIMEOUT_MILLIS = 30_000;
 
     private final StoreContext context;
     private final long replicaId;
@@ -465,12 +464,13 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 follower.close();
                 LOGGER.info(
                         "a text replica is reset once a peer or the log has its documents: replicaId={}", replicaId);
-                resetAfterConfirmingSource(failure, context.getNowMillis() + SOURCE_RETRY_TIMEOUT_MILLIS);
+                resetAfterConfirmingSource(failure);
             }
         }
     }
 
-    private void resetAfterConfirmingSource(DiskException failure, long retryDeadlineMillis) {
+    /** Retries without a timeout, because a rebuild needs the same scan. */
+    private void resetAfterConfirmingSource(DiskException failure) {
         Futures.handleOnLoop(
                 RebuildSources.confirmSource(context, tracker.getManifest(), loop, true),
                 loop,
@@ -480,13 +480,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                             "the log cannot supply all documents of replicaId={}: {}",
                             replicaId,
                             scanFailure.getMessage());
-                    if (context.getNowMillis() < retryDeadlineMillis) {
-                        loop.schedule(
-                                RetryPolicy.BACKGROUND.maxDelay(),
-                                () -> resetAfterConfirmingSource(failure, retryDeadlineMillis));
-                    } else {
-                        loop.reportFailure(failure);
-                    }
+                    loop.schedule(RetryPolicy.BACKGROUND.maxDelay(), () -> resetAfterConfirmingSource(failure));
                 });
     }
 

@@ -3,13 +3,19 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.consensus.message.TrustDisksResponse;
+import com.worthwise.consensus.message.WaitingReplica;
+import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.RegisterNodeRequest;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +104,42 @@ class LostNodeRecoveryTest {
                 .containsExactly(0L, 1L, 2L);
         waitUntilHealthyWithout("node-1");
         loaded.checkPromises();
+    }
+
+    @Test
+    void needsConsentIfAMemberHasLostItsWalAndManifest() {
+        startTraffic(3);
+        loaded.operator.waitForOperation(
+                loaded.operator.startOperation("compactions", Map.of()), Duration.ofMinutes(2));
+        cluster.killNode("node-3");
+        cluster.waitFor(Duration.ofSeconds(5));
+        cluster.destroyNode("node-1");
+        cluster.killNode("node-2");
+        SimulatedNode process =
+                cluster.getSimulation().startNode(SimulatedCluster.getAddress("node-2"), Settings.DEFAULTS);
+        List.of("raft/wal", "raft/wal-manifest").forEach(process.getDisk()::deletePath);
+        process.kill();
+        List.of("node-2", "node-3").forEach(cluster::startNode);
+        cluster.waitFor(Duration.ofSeconds(8));
+
+        assertThat(trustDisks("node-3").getWaitingReplicasList()).isNotEmpty();
+        assertThat(recoverLostNode("node-3", "node-1", false).getRefusedGroupIdsList())
+                .containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void trustInDisksReportsRunningGroupsWithoutAMajority() {
+        startTraffic(3);
+        List.of("node-1", "node-2").forEach(cluster::killNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        assertThat(trustDisks("node-3").getWaitingReplicasList())
+                .extracting(WaitingReplica::getGroupId)
+                .containsExactly(0L, 1L, 2L);
+    }
+
+    private TrustDisksResponse trustDisks(String calledName) {
+        return cluster.callNode(calledName, ConsensusMethods.TRUST_DISKS, Empty.getDefaultInstance());
     }
 
     @Test

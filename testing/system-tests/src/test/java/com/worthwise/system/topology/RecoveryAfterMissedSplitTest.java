@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
@@ -18,14 +17,11 @@ import com.worthwise.log.message.RepairRows;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
-import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
-import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
-import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.ResolveOverlapRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
@@ -243,22 +239,17 @@ class RecoveryAfterMissedSplitTest {
     void supersededChildIsReportedAsLossyWhicheverLostNodeIsNamedFirst(boolean childMemberFirst) {
         startCluster(7);
         // Voters of the controller survive, and know the child.
-        List<String> voterNames = new ArrayList<>();
-        split.operator
-                .sendRequest("GET", "/v1/admin/cluster", null)
-                .parseTree()
-                .path("controller_voters")
-                .forEach(name -> voterNames.add(name.asText()));
+        List<String> voterNames = split.listControllerVoterNames();
         List<String> spareNames = split.listSpareNames().stream()
                 .sorted(Comparator.comparing(voterNames::contains))
                 .limit(2)
                 .toList();
         cluster.killNode(survivorName);
         split.splitPartition(WORKSPACE_IDS.get(6));
-        ClusterStatus.Shard child = replaceMember(WORKSPACE_IDS.get(6), survivorName, spareNames.getFirst());
+        ClusterStatus.Shard child = split.replaceMember(WORKSPACE_IDS.get(6), survivorName, spareNames.getFirst());
         cluster.killNode(lostNames.getLast());
         cluster.waitFor(Duration.ofSeconds(10));
-        replaceMember(WORKSPACE_IDS.get(6), lostNames.getLast(), spareNames.getLast());
+        split.replaceMember(WORKSPACE_IDS.get(6), lostNames.getLast(), spareNames.getLast());
         cluster.waitFor(Duration.ofSeconds(3));
         spareNames.forEach(cluster::destroyNode);
         lostNames.forEach(cluster::destroyNode);
@@ -492,50 +483,9 @@ class RecoveryAfterMissedSplitTest {
         return addSpareMember(WORKSPACE_IDS.get(6));
     }
 
-    /** Adds a learner to the partition of {@code workspaceId}. The controller then exchanges the stopped member for it. */
     private ClusterStatus.Shard addSpareMember(String workspaceId) {
-        return replaceMember(workspaceId, survivorName, split.listSpareNames().getFirst());
-    }
-
-    private ClusterStatus.Shard replaceMember(String workspaceId, String stoppedName, String spareName) {
-        cluster.waitFor(Duration.ofSeconds(2));
-        ClusterStatus.Shard partition = split.getPartition(workspaceId);
-        long partitionId = Long.parseLong(partition.shardId());
-        Replica learner = cluster.callNode(
-                        spareName,
-                        LogMethods.CREATE_PARTITION_REPLICA,
-                        CreatePartitionReplicaRequest.newBuilder()
-                                .setPartitionId(partitionId)
-                                .addMemberAddresses(SimulatedCluster.getAddress(partition.leader()))
-                                .build())
-                .getReplica();
-        long membershipIndex = cluster
-                .callNode(partition.leader(), ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance())
-                .getReplicasList()
-                .stream()
-                .filter(replica -> replica.getGroupId() == partitionId)
-                .findFirst()
-                .orElseThrow()
-                .getReport()
-                .getCommittedMembership()
-                .getPosition()
-                .getIndex();
-        cluster.callNode(
-                partition.leader(),
-                LogMethods.CHANGE_MEMBERSHIP,
-                ChangeMembershipRequest.newBuilder()
-                        .setPartitionId(partitionId)
-                        .setAction(ChangeMembershipRequest.Action.ADD_LEARNER)
-                        .setReplica(learner)
-                        .setExpectedMembershipIndex(membershipIndex)
-                        .build());
-        split.operator.waitForValue(
-                "the move",
-                SplitCluster.TIMEOUT,
-                () -> Optional.of(split.getPartition(workspaceId))
-                        .filter(moved -> moved.replicas().stream()
-                                .noneMatch(replica -> replica.node().equals(stoppedName))));
-        return partition;
+        return split.replaceMember(
+                workspaceId, survivorName, split.listSpareNames().getFirst());
     }
 
     private void recoverFromSurvivor() {

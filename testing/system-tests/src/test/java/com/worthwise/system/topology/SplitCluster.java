@@ -2,21 +2,27 @@ package com.worthwise.system.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
+import com.worthwise.protocol.message.Replica;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -161,6 +167,57 @@ final class SplitCluster {
         cluster.getSimulation().runUntil("the leader has the child", TIMEOUT, () -> hasChild(leaderName));
         cluster.killNode(followerName);
         assertThat(hasChild(followerName)).isFalse();
+    }
+
+    /** Adds a learner to the partition of {@code workspaceId}. The controller then exchanges the stopped member for it. */
+    ClusterStatus.Shard replaceMember(String workspaceId, String stoppedName, String spareName) {
+        cluster.waitFor(Duration.ofSeconds(2));
+        ClusterStatus.Shard partition = getPartition(workspaceId);
+        long partitionId = Long.parseLong(partition.shardId());
+        Replica learner = cluster.callNode(
+                        spareName,
+                        LogMethods.CREATE_PARTITION_REPLICA,
+                        CreatePartitionReplicaRequest.newBuilder()
+                                .setPartitionId(partitionId)
+                                .addMemberAddresses(SimulatedCluster.getAddress(partition.leader()))
+                                .build())
+                .getReplica();
+        long membershipIndex = cluster
+                .callNode(partition.leader(), ConsensusMethods.LIST_REPLICAS, Empty.getDefaultInstance())
+                .getReplicasList()
+                .stream()
+                .filter(replica -> replica.getGroupId() == partitionId)
+                .findFirst()
+                .orElseThrow()
+                .getReport()
+                .getCommittedMembership()
+                .getPosition()
+                .getIndex();
+        cluster.callNode(
+                partition.leader(),
+                LogMethods.CHANGE_MEMBERSHIP,
+                ChangeMembershipRequest.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setAction(ChangeMembershipRequest.Action.ADD_LEARNER)
+                        .setReplica(learner)
+                        .setExpectedMembershipIndex(membershipIndex)
+                        .build());
+        operator.waitForValue(
+                "the move",
+                TIMEOUT,
+                () -> Optional.of(getPartition(workspaceId))
+                        .filter(moved -> moved.replicas().stream()
+                                .noneMatch(replica -> replica.node().equals(stoppedName))));
+        return partition;
+    }
+
+    List<String> listControllerVoterNames() {
+        List<String> names = new ArrayList<>();
+        operator.sendRequest("GET", "/v1/admin/cluster", null)
+                .parseTree()
+                .path("controller_voters")
+                .forEach(name -> names.add(name.asText()));
+        return names;
     }
 
     /** Returns the log nodes outside the first partition. */

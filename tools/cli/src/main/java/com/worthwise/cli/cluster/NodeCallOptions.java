@@ -14,6 +14,7 @@ import com.worthwise.runtime.rpc.RpcMethod;
 import com.worthwise.runtime.settings.Settings;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -55,6 +56,12 @@ final class NodeCallOptions {
             address = cluster.getListenAddress(node);
         }
         values.putAll(settingOptions.loadSettings());
+        // The nodes' configuration names the certificate authority by its path on their machines.
+        String caFile = System.getenv("WORTHWISE_CA_FILE");
+        if (caFile != null) {
+            values.computeIfPresent(
+                    RuntimeSettings.TLS_CA_FILE.key(), (_, path) -> Files.exists(Path.of(path)) ? path : caFile);
+        }
         Settings settings = new Settings(values);
         Addresses.parseAddress(address);
         ClusterSecret secret =

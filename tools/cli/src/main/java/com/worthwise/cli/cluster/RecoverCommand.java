@@ -74,7 +74,7 @@ public final class RecoverCommand extends PrintingCommand {
     @Option(
             names = "--lost-node",
             paramLabel = "NAME",
-            description = "Name or address of the node that is gone for good. Recovers every group that has it.")
+            description = "Name, address or host of the node that is gone for good. Recovers every group that has it.")
     private @Nullable String lostNode;
 
     @Option(
