@@ -171,6 +171,21 @@ final class WitnessedFenceTest {
         assertThat(cluster.awaitConvergence(CONTROLLER)).hasSize(3);
     }
 
+    @Test
+    void voterThatStopsAgainWhileItWaitsForItsWitnessKeepsItsSeal() {
+        fenceC();
+        cluster.stopNodes(A, B);
+        cluster.startNode(B);
+        cluster.runFor(5000);
+        cluster.stopNodes(B);
+
+        List.of(A, B).forEach(cluster::startNode);
+
+        cluster.writeCommands(CONTROLLER, 1);
+        cluster.network.healPartitions();
+        assertThat(cluster.awaitConvergence(CONTROLLER)).hasSize(2);
+    }
+
     /** The second process of B inherits the same fence, and revokes it after A has sealed it. */
     @Test
     void witnessDoesNotConfirmTheSealOfAnEarlierProcess() {

@@ -231,6 +231,18 @@ public final class RaftHost {
         return files.quarantine.listReplicas();
     }
 
+    /** Returns the splits that the open replicas have applied. Does not block. */
+    public Map<Long, Long> getParentIdsByChildId() {
+        Map<Long, Long> parentIdsByChildId = new TreeMap<>();
+        replicasByGroupId.forEach((groupId, replica) -> {
+            StateMachine machine = replica.findStateMachine();
+            if (machine != null) {
+                machine.listSplits().forEach(split -> parentIdsByChildId.put(split.childGroupId(), groupId));
+            }
+        });
+        return parentIdsByChildId;
+    }
+
     public LogHealth getLogHealth() {
         return LogHealth.newBuilder()
                 .setPartitionAvailable(replicasByGroupId.values().stream()
@@ -255,7 +267,8 @@ public final class RaftHost {
     /** A node without a replica witnesses no fence. */
     private CompletableFuture<FenceResponse> exchangeFence(FenceRequest request) {
         ReplicaRecord record = files.findRecord(CONTROLLER_GROUP_ID);
-        if (record == null && request.getMembersCount() > 0) {
+        // An emptied seed first creates a founder, which the group removes if it knows the node by another replica ID.
+        if ((record == null || record.getState() != ReplicaRecord.State.LIVE) && request.getMembersCount() > 0) {
             getReplicaSet(CONTROLLER_GROUP_ID)
                     .recoverReplica(CONTROLLER_GROUP_ID, Memberships.toReplicas(request.getMembersList()));
         }

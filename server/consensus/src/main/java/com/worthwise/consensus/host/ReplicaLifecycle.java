@@ -245,7 +245,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     }
 
     FenceResponse answerFenceRequest(FenceRequest request) {
-        fenceOwner.recordContact(request.getSender().getAddress());
+        fenceOwner.recordRequest(request);
         return fenceWitness.handleRequest(request, trusted);
     }
 

@@ -42,6 +42,7 @@ public final class FenceOwner {
         long heardMillis;
         long token;
         boolean calling;
+        boolean impaired;
         /** Of the last call, or null if the peer was heard since. */
         @Nullable
         RpcStatus failure;
@@ -139,6 +140,15 @@ public final class FenceOwner {
         }
     }
 
+    /** Like {@link #recordContact}, and notes whether the sender is impaired. */
+    public void recordRequest(FenceRequest request) {
+        Peer peer = peersByAddress.get(request.getSender().getAddress());
+        if (peer != null) {
+            peer.impaired = request.getImpaired();
+        }
+        recordContact(request.getSender().getAddress());
+    }
+
     /** Call it periodically. Its requests also find out which members are silent. */
     public void exchangeFences() {
         if (!started) {
@@ -153,7 +163,7 @@ public final class FenceOwner {
         peersByAddress.forEach(this::sendRequest);
     }
 
-    /** Fences every member whose last call has failed. Completes, on the event loop, once that is witnessed or a call has timed out. */
+    /** Fences every member that is impaired, or whose last call has failed. Completes, on the event loop, once that is witnessed or a call has timed out. */
     public CompletableFuture<Object> prepareStop() {
         CompletableFuture<Object> preparation = new CompletableFuture<>();
         stopPreparation = preparation;
@@ -167,12 +177,15 @@ public final class FenceOwner {
 
     /** Returns the fences that a clean stop stores, or the default instance. The replica must have left Raft. */
     public ControllerSeal createSeal() {
-        ControllerSeal.Builder seal = ControllerSeal.newBuilder();
+        ControllerSeal.Builder seal =
+                ControllerSeal.newBuilder().addAllWitnessedFences(witness.listConfirmableFences());
         if (started) {
-            seal.addAllWitnessedFences(witness.listConfirmableFences());
             if (advertisedFence != null) {
                 seal.getOwnFenceBuilder().setFence(advertisedFence).setProcessId(context.host().processId);
             }
+        } else if (witness.getOwnSealedFence().hasFence()) {
+            // This process has been in no quorum. If it has asked a witness, that confirms the fence to no later one.
+            seal.setOwnFence(witness.getOwnSealedFence());
         }
         return seal.build();
     }
@@ -244,9 +257,12 @@ public final class FenceOwner {
 
     private boolean isSilent(String address) {
         Peer peer = peersByAddress.get(address);
-        return peer != null
-                && peer.failure != null
-                && (stopPreparation != null || context.getNowMillis() >= peer.getSilenceStartMillis());
+        if (peer == null) {
+            return false;
+        }
+        return stopPreparation != null
+                ? peer.failure != null || peer.impaired
+                : peer.failure != null && context.getNowMillis() >= peer.getSilenceStartMillis();
     }
 
     /**
@@ -282,6 +298,7 @@ public final class FenceOwner {
         FenceRequest.Builder request = FenceRequest.newBuilder()
                 .setSender(context.self())
                 .setToken(peer.token)
+                .setImpaired(context.host().isImpaired())
                 .setProcessId(context.host().processId)
                 .setTerm(context.getContent().getTerm())
                 .setLast(context.getContent().getLastPosition());

@@ -123,6 +123,10 @@ public final class FenceWitness {
                                 && !reports.getReport(address).getTrusted());
     }
 
+    SealedFence getOwnSealedFence() {
+        return ownSealedFence;
+    }
+
     List<SealedFence> listConfirmableFences() {
         return List.copyOf(confirmableFencesByOwnerId.values());
     }

@@ -65,7 +65,7 @@
  * <h2>Witnessed fences</h2>
  *
  * <p>Each replica of the controller calls the other members twice a second. A member is silent after 1 s if connections
- * to it fail, after 2 s otherwise, and after one failed call at a clean stop. A replica that was itself paused or
+ * to it fail, after 2 s otherwise, and at a clean stop after one failed call or while it is impaired. A replica that was itself paused or
  * without a majority fences nobody for 2 s. Except at a clean stop, it must also have heard a majority since the
  * silence began.
  *
@@ -80,7 +80,7 @@
  *   <li>A new fence must share a witness with each fence that is still in force.
  *   <li>A new incarnation inherits each reported fence that no witness has discarded.
  *   <li>A clean stop stores what the replica witnesses, only to confirm seals while it starts again. That start deletes
- *       the file.
+ *       the file, and stores what is left of it again if it stops cleanly while it still waits.
  * </ol>
  *
  * <p>{@code RestartModelTest} checks these rules on random schedules of Raft, and {@code FenceModelTest} in every state

@@ -28,6 +28,9 @@
  *       commands after the gap again.
  * </ol>
  *
+ * <p>Replica records without a manifest mean that each log can have reached any position. Such a replica is treated like an empty
+ * disk, except that it founds no group, and that its group waits if a quorum can consist of such replicas alone.
+ *
  * <p>A node whose replica records name at most one node exits instead, and leaves its WAL unchanged. So does a node
  * that can read neither file of the manifest.
  */

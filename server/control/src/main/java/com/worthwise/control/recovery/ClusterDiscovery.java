@@ -55,6 +55,7 @@ public final class ClusterDiscovery {
     public void registerHandlers(RaftHost host) {
         host.setDirectoryReader(() -> discoverCluster().thenApply(Result::directory));
         host.setReportRequestListener(context.peerDiscovery()::addAddress);
+        context.peerDiscovery().setSplitSource(host::getParentIdsByChildId);
         context.peerDiscovery().startListening();
         context.environment().getTransport().registerHandler(ControlMethods.LIST_KNOWN_NODES, _ -> listKnownNodes());
     }

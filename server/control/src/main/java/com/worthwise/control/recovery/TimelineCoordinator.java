@@ -288,14 +288,7 @@ public final class TimelineCoordinator implements RecoveryAuthority {
                 .setTimeline(timeline)
                 .setExpectedTimelineId(getTimeline(peer).getTimelineId());
         if (diverged) {
-            JoinTimelineRequest.Directory.Builder directory = request.getDirectoryBuilder();
-            cluster.directory().indexMemberships().forEach((partitionId, membership) -> {
-                directory.addPartitionIds(partitionId);
-                if (membership.getVotersList().stream()
-                        .anyMatch(member -> member.getAddress().equals(address))) {
-                    directory.addMemberPartitionIds(partitionId);
-                }
-            });
+            request.setDirectory(JoinDirectories.createDirectory(cluster, address));
         }
         return transport
                 .call(address, TimelineMethods.JOIN_TIMELINE, request.build(), JOIN_TIMEOUT)

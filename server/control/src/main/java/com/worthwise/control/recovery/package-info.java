@@ -19,7 +19,7 @@
  *   <li>To start a timeline, {@link TimelineCoordinator} moves its own node, then the others of its timeline, and then
  *       the stores and gateways of other timelines that have no running controller.
  *   <li>A node that adopts a timeline isolates itself, and quarantines its controller replica and the replicas that the
- *       directory does not list for it. Its router ignores the partitions that the directory lacks.
+ *       directory does not list for it, except the children of kept partitions ({@link JoinDirectories}). Its router ignores the others.
  * </ul>
  *
  * <h2>Replaced partitions</h2>

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
 
 /**
  * Finds the running nodes without a controller, for an operator's recovery. This node's disk can predate the nodes with the
@@ -36,6 +37,7 @@ public final class PeerDiscovery {
     private final Set<String> knownAddresses = new ConcurrentSkipListSet<>();
     private final NodeTimeline timeline;
     private volatile long earliestSearchMillis;
+    private volatile Supplier<Map<Long, Long>> splitSource = Map::of;
 
     PeerDiscovery(NodeEnvironment environment, ControllerLink link, PartitionRouter router, NodeTimeline timeline) {
         this.timeline = timeline;
@@ -61,12 +63,18 @@ public final class PeerDiscovery {
                                 .addAllAddresses(listKnownAddresses())
                                 .addAllRecoveredPartitions(router.listRecoveredPartitions())
                                 .setTimelineStatus(timeline.getStatus())
+                                .putAllParentIdsByChildId(splitSource.get())
                                 .build()));
     }
 
     /** Delays searches until running peers have had time to call. Call it when this node begins to record its callers. */
     public void startListening() {
         earliestSearchMillis = environment.getClock().getMonotonicMillis() + MIN_UPTIME_MILLIS;
+    }
+
+    /** {@code source} returns the parent's ID for each child that a log replica of this node has split off. It must not block. */
+    public void setSplitSource(Supplier<Map<Long, Long>> source) {
+        splitSource = source;
     }
 
     public void addAddress(String address) {

@@ -59,6 +59,19 @@ final class TlsClusterTest {
                     file.caFile(),
                     "NODE_EXTRA_CA_CERTS",
                     file.caFile());
+            // A workstation has the nodes' configuration, but not the file that it names.
+            CommandResult.runProcess(
+                            Path.of("../.."),
+                            environment,
+                            "bin/worthwise",
+                            "quarantine",
+                            "--data-dir",
+                            cluster.getDirectory().toString(),
+                            "--node",
+                            "node-1",
+                            "--set",
+                            "tls.ca_file=absent.pem")
+                    .requireOutput();
             if (!Files.isDirectory(TYPESCRIPT_DIRECTORY.resolve("node_modules"))) {
                 CommandResult.runProcess(TYPESCRIPT_DIRECTORY, Map.of(), "npm", "ci", "--no-audit", "--no-fund")
                         .requireOutput();

@@ -101,6 +101,24 @@ class GrayFailureSimulationTest {
         checkPromises();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NODE_ACCEPTS_NO_CONNECTION", "BLOCKED_FSYNC"})
+    void servesAfterACleanRestartBesideAGrayNode(Fault fault) {
+        startCluster(1, 3, "1h");
+        Runnable recovery = beginFault(fault, "node-3", "node-1");
+        cluster.waitFor(DETECTION_TIMEOUT.multipliedBy(2));
+
+        cluster.stopNodes(List.of("node-2"));
+        cluster.startNode("node-2");
+        cluster.waitFor(DETECTION_TIMEOUT.multipliedBy(2));
+
+        assertThat(isReady("node-2")).isTrue();
+        checkReadyGateways();
+        recovery.run();
+        cluster.getOperator().waitUntilHealthy();
+        checkPromises();
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void servesDuringEachRandomFault(long seed) {

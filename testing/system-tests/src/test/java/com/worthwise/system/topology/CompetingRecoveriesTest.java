@@ -17,6 +17,7 @@ import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +235,71 @@ class CompetingRecoveriesTest {
         declareLost(firstName, lostNames);
 
         assertThat(split.tryWritePage("w0")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two voters that hear nothing else cannot tell a recovery from an outage of the controller",
+            withExceptions = AssertionError.class)
+    void formerVotersAcknowledgeNoWriteAfterTheirPartitionIsReplaced() {
+        startCluster(5);
+        String gatewayName = cluster.listNodes("gateway").getFirst();
+        List<String> isolatedNames = List.of(secondName, thirdName, gatewayName);
+        isolateNodes(isolatedNames);
+        cluster.waitFor(Duration.ofSeconds(5));
+        cluster.callNode(
+                firstName,
+                LogMethods.FORCE_RECOVERY,
+                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+
+        ApiConnection gateway = cluster.connectTo(List.of(gatewayName));
+        assertThat(cluster.runOnLoop(
+                                gateway.getLoop(),
+                                () -> gateway.sendRequest(
+                                        "PUT", SplitCluster.getPagePath("w0"), Map.of("text", "text")))
+                        .status())
+                .isNotEqualTo(200);
+    }
+
+    @Test
+    void adoptedNodesKeepTheChildOfAPartitionThatTheyHaveSplit() {
+        startCluster(6);
+        List<String> voterNames = split.listControllerVoterNames();
+        List<String> memberNames = List.of(firstName, secondName, thirdName);
+        String otherVoterName =
+                memberNames.stream().filter(voterNames::contains).findFirst().orElseThrow();
+        String otherMemberName = memberNames.stream()
+                .filter(name -> !voterNames.contains(name))
+                .findFirst()
+                .orElseThrow();
+        List<String> keptNames =
+                voterNames.stream().filter(name -> !name.equals(otherVoterName)).toList();
+        keptNames.forEach(cluster::killNode);
+        cluster.waitFor(Duration.ofSeconds(5));
+        declareLost(otherVoterName, keptNames);
+        split.splitPartition(SplitCluster.listWorkspacesInKeyOrder().get(6));
+        isolateNodes(keptNames);
+        startAndWait(keptNames);
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(5));
+
+        Stream.concat(
+                        Stream.of(otherVoterName, otherMemberName),
+                        Stream.of("text", "metadata", "vector", "gateway")
+                                .flatMap(role -> cluster.listNodes(role).stream()))
+                .forEach(name -> split.adoptNode(keptNames.getFirst(), name, true));
+
+        split.assertPagesReadable();
+        split.writePages(1);
+    }
+
+    private void isolateNodes(List<String> names) {
+        Stream.concat(Stream.of(firstName), listOtherNodes().stream())
+                .filter(other -> !names.contains(other))
+                .forEach(other -> names.forEach(name -> {
+                    cluster.blockLink(name, other);
+                    cluster.blockLink(other, name);
+                }));
     }
 
     @Test

@@ -225,6 +225,33 @@ class LostNodeRecoveryTest {
     }
 
     @Test
+    void seedThatHasRejoinedRestartsWithAnEmptyDiskBesideALostNode() {
+        startTraffic(3);
+        cluster.killNode("node-2");
+        cluster.waitFor(Duration.ofSeconds(5));
+        recoverLostNode("node-1", "node-2", false);
+        cluster.emptyDisk("node-2");
+        cluster.startNode("node-2");
+        loaded.waitUntilSettled();
+        cluster.waitFor(Duration.ofSeconds(15));
+        cluster.killNode("node-3");
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        cluster.killNode("node-2");
+        cluster.emptyDisk("node-2");
+        cluster.startNode("node-2");
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(loaded.operator
+                        .sendRequest("PUT", SplitCluster.getPagePath("w0"), Map.of("text", "text"))
+                        .status())
+                .isEqualTo(200);
+        cluster.startNode("node-3");
+        loaded.waitUntilSettled();
+        loaded.checkPromises();
+    }
+
+    @Test
     void lostNodesWithAControllerOfTheirOwnStopServingWhenTheNetworkHeals() {
         loaded = new LoadedCluster(1, "all=4", Map.of());
         cluster = loaded.cluster;
