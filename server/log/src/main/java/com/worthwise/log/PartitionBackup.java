@@ -47,18 +47,20 @@ final class PartitionBackup implements BackupReplica {
     private final PartitionState state;
     private final TextRepair textRepair;
     private final Executor readExecutor;
+    private final long nodeStartMillis;
 
     PartitionBackup(
             PartitionReplica replica,
             Database database,
             PartitionState state,
             TextRepair textRepair,
-            Executor readExecutor) {
+            LogContext context) {
         this.replica = replica;
         this.database = database;
         this.state = state;
         this.textRepair = textRepair;
-        this.readExecutor = readExecutor;
+        readExecutor = context.getBacklogExecutor();
+        nodeStartMillis = context.getStartMillis();
     }
 
     @Override
@@ -68,7 +70,7 @@ final class PartitionBackup implements BackupReplica {
 
     @Override
     public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
-        return BackupSnapshot.openSnapshot(database, previous).map(RepairingReader::new);
+        return BackupSnapshot.openSnapshot(database, previous, nodeStartMillis).map(RepairingReader::new);
     }
 
     @Override

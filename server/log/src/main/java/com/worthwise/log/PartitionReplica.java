@@ -97,7 +97,7 @@ final class PartitionReplica implements StateMachine {
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
         textRepair = new TextRepair(group, database, state, addTextStores(group), this::handleRepair);
         reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
-        backup = new PartitionBackup(this, database, state, textRepair, context.getBacklogExecutor());
+        backup = new PartitionBackup(this, database, state, textRepair, context);
         purger = new RowPurger(
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();

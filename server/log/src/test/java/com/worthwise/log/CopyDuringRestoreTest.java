@@ -78,7 +78,7 @@ class CopyDuringRestoreTest {
         for (int exportIndex = 0; exportIndex < 3; exportIndex++) {
             writeChanges(source, random);
             try (BackupSnapshot snapshot =
-                    BackupSnapshot.openSnapshot(source.database, chain).orElseThrow()) {
+                    BackupSnapshot.openSnapshot(source.database, chain, 0).orElseThrow()) {
                 for (DataBlock block = snapshot.readBlock(); block != null; block = snapshot.readBlock()) {
                     steps.add(RestoreStep.newBuilder()
                             .setLoad(DataObject.newBuilder().addBlocks(block)));

@@ -4,6 +4,7 @@ import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
 import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
@@ -13,6 +14,7 @@ import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.runtime.disk.Database;
+import com.worthwise.runtime.disk.DatabaseReader;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,10 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
     private final List<RestoreState.WorkspaceFence> fences;
     private final long startVersion;
     private final long endVersion;
+    private final LastChange lastChange;
     private long afterVersion;
+
+    private record LastChange(long version, long logTimeMillis) {}
 
     private BackupSnapshot(Database.Snapshot snapshot, long startVersion) {
         this.snapshot = snapshot;
@@ -37,13 +42,17 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
         applied.requireReadable();
         fences = applied.position().getRestore().getFencesList();
         endVersion = applied.getAppliedVersion();
+        lastChange = findLastChange(endVersion);
     }
 
     /**
      * Implements {@link BackupReplica#openExport}. A split's child continues the versions of its parent, and so its chain. A
-     * forced recovery can have discarded rows that the chain has.
+     * forced recovery can have discarded rows that the chain has, and so can a restore of all disks from copies.
+     *
+     * @param nodeStartMillis the wall clock at the start of this process
      */
-    public static Optional<BackupSnapshot> openSnapshot(Database database, @Nullable ObjectChain previous) {
+    public static Optional<BackupSnapshot> openSnapshot(
+            Database database, @Nullable ObjectChain previous, long nodeStartMillis) {
         Database.Snapshot snapshot = database.createSnapshot();
         boolean usable = false;
         try {
@@ -53,13 +62,47 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
                             && KeyRanges.containsRange(previous.getRange(), opened.partition.getRange())
                             && previous.getRecoveryCount()
                                     == PartitionEpochs.getRecoveryCount(opened.partition.getEpoch())
-                            && previous.getLostVersionsList().equals(opened.partition.getLostVersionsList()));
+                            && previous.getLostVersionsList().equals(opened.partition.getLostVersionsList())
+                            && opened.hasHistoryOf(previous, nodeStartMillis));
             return usable ? Optional.of(opened) : Optional.empty();
         } finally {
             if (!usable) {
                 snapshot.close();
             }
         }
+    }
+
+    /**
+     * Returns false if the versions of {@code chain} may have been assigned again. If a later change has replaced its last one, only
+     * a process that has run since its export knows that the disks were not rewound.
+     */
+    private boolean hasHistoryOf(ObjectChain chain, long nodeStartMillis) {
+        LastChange expected = new LastChange(chain.getLastChangeVersion(), chain.getLastChangeLogTimeMillis());
+        // Only a chain that has been in a manifest has completeMillis.
+        if (expected.version() == 0 || chain.getCompleteMillis() == 0) {
+            return true;
+        }
+        LastChange actual = findLastChange(chain.getVersion());
+        return actual.version() < expected.version()
+                ? nodeStartMillis <= chain.getCompleteMillis()
+                : actual.equals(expected);
+    }
+
+    /** A cursor only advances, so this reads growing ranges that end at {@code maxVersion}. */
+    private LastChange findLastChange(long maxVersion) {
+        LastChange last = new LastChange(0, 0);
+        long lowestVersion = maxVersion + 1;
+        for (long rangeSize = 1; last.version() == 0 && lowestVersion > 0; rangeSize *= 4) {
+            byte[] endKey = LogTables.encodeLong(lowestVersion);
+            lowestVersion = Math.max(0, lowestVersion - rangeSize);
+            try (DatabaseReader.Cursor index =
+                    snapshot.openCursor(LogTables.CHANGES, LogTables.encodeLong(lowestVersion), endKey)) {
+                while (index.advance()) {
+                    last = new LastChange(LogTables.decodeLong(index.getKey()), LogTables.decodeLong(index.getValue()));
+                }
+            }
+        }
+        return last;
     }
 
     /** Throws {@link DamagedTextException} for an unreadable text, unless no member has it. */
@@ -100,6 +143,8 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
         return ObjectChain.newBuilder()
                 .setRange(partition.getRange())
                 .setVersion(endVersion)
+                .setLastChangeVersion(lastChange.version())
+                .setLastChangeLogTimeMillis(lastChange.logTimeMillis())
                 .addAllLostVersions(partition.getLostVersionsList())
                 .addAllFences(fences)
                 .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
