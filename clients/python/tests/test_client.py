@@ -3,7 +3,10 @@
 import asyncio
 import inspect
 import multiprocessing
+import os
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -118,6 +121,37 @@ def test_listing_fails_after_a_reopening(start_gateway):
         assert next(records) == {"document_id": "a"}
         with pytest.raises(WorthwiseError, match="412 workspace_reopened"):
             next(records)
+
+
+def test_does_not_resend_a_setting_that_a_late_attempt_could_undo(start_gateway):
+    gateway = start_gateway(*[{"status": 502, "body": {}}] * 2, ACK)
+    with WorthwiseClient([gateway.url], "key") as client:
+        with pytest.raises(WorthwiseError, match="outcome_unknown"):
+            client.admin.put_limits("w", max_chunks=1)
+        with pytest.raises(WorthwiseError, match="outcome_unknown"):
+            client.admin.start_reembedding("next")
+
+
+def test_requests_do_not_search_for_an_absent_module(start_gateway):
+    """Each search holds an import lock, which a fork can copy."""
+    gateway = start_gateway(ACK, ACK)
+    program = """
+import importlib.machinery, sys
+find_spec, searched_names = importlib.machinery.PathFinder.find_spec, []
+def find_spec_without_sniffio(name, *arguments):
+    searched_names.append(name)
+    return None if name == "sniffio" else find_spec(name, *arguments)
+importlib.machinery.PathFinder.find_spec = find_spec_without_sniffio
+from worthwise import WorthwiseClient
+with WorthwiseClient([sys.argv[1]], "key") as client:
+    client.delete_document("w", "d")
+    searched_names.clear()
+    client.delete_document("w", "d")
+    print(searched_names)
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+
+    assert subprocess.check_output([sys.executable, "-c", program, gateway.url], env=environment, text=True) == "[]\n"
 
 
 def test_blocking_client_serves_threads_and_a_forked_process(start_gateway):

@@ -31,6 +31,12 @@ test("retries a refusal after Retry-After", async (context) => {
   );
 });
 
+test("does not resend a setting that a late attempt could undo", async (context) => {
+  const { client } = await startGateway(context, [{ status: 502, body: {} }, { status: 502, body: {} }, ACK]);
+  await assert.rejects(client.admin.putLimits("w", { max_chunks: 1 }), /outcome_unknown/);
+  await assert.rejects(client.admin.startReembedding("next"), /outcome_unknown/);
+});
+
 test("skips a gateway that refuses connections", async (context) => {
   const [stopped, running] = [await startGateway(context, []), await startGateway(context, [ACK])];
   await once(stopped.server.close(), "close");

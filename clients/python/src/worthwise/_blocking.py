@@ -2,7 +2,9 @@
 
 import asyncio
 import functools
+import importlib.util
 import os
+import sys
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
@@ -14,6 +16,11 @@ from worthwise.types import BatchResult, WriteOperation
 Target = TypeVar("Target")
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+
+# httpcore tries to import this optional module in every request. A fork during such an attempt would copy the module's
+# import lock in its locked state. With None in sys.modules, the import fails without that lock.
+if "sniffio" not in sys.modules and importlib.util.find_spec("sniffio") is None:
+    sys.modules["sniffio"] = None  # type: ignore[assignment]
 
 
 class _LoopThread:
