@@ -99,9 +99,13 @@ public final class BackupApi {
                         202, json -> json.writeStringField("operation_id", status.getOperationId())));
     }
 
-    private static long parseTime(String text) {
+    /** Also takes the forms that date, PostgreSQL and Python print: a space for the T, a decimal comma, and +0900. */
+    static long parseTime(String text) {
         try {
-            return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+            return OffsetDateTime.parse(
+                            text.replace(' ', 'T').replace(',', '.').replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2"))
+                    .toInstant()
+                    .toEpochMilli();
         } catch (DateTimeException | ArithmeticException _) {
             throw ApiException.ofInvalidRequest(
                     "at must be an ISO 8601 time with an offset, such as 2027-01-09T16:30:00Z, but is "

@@ -41,7 +41,8 @@ sealed interface WriteOutcome {
                                 + " or a batch operation \"restore\" with \"overwrite\": true");
             case WORKSPACE_DELETED -> new Failed(ApiException.ofDeletedWorkspace(result.getVersion(), 0));
             case WORKSPACE_REOPENED ->
-                new Failed(ApiException.ofReopenedWorkspace(operation.getIfDeletedVersion(), result.getVersion()));
+                new Failed(ApiException.ofReopenedWorkspace(
+                        operation.getIfDeletedVersion(), result.getVersion(), result.getDeletedTimeMillis()));
             case VERSION_MISMATCH -> new Failed(createMismatchError(operation, result));
             case BACKLOG_FULL ->
                 createFailure(

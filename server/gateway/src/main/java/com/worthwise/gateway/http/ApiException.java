@@ -50,21 +50,25 @@ public final class ApiException extends RuntimeException {
                 "the workspace was deleted at version " + deletedVersion
                         + "; to reopen it, PUT the workspace with that version in If-Match",
                 false,
-                json -> {
-                    json.writeNumberField("deleted_version", deletedVersion);
-                    if (deletedTimeMillis != 0) {
-                        json.writeNumberField("deleted_time_ms", deletedTimeMillis);
-                    }
-                });
+                createDeletionWriter(deletedVersion, deletedTimeMillis));
     }
 
-    public static ApiException ofReopenedWorkspace(long expectedVersion, long deletedVersion) {
+    public static ApiException ofReopenedWorkspace(long expectedVersion, long deletedVersion, long deletedTimeMillis) {
         return new ApiException(
                 ErrorCode.WORKSPACE_REOPENED,
                 "if_deleted_version is " + expectedVersion + ", but the workspace's deleted_version is "
                         + deletedVersion,
                 false,
-                json -> json.writeNumberField("deleted_version", deletedVersion));
+                createDeletionWriter(deletedVersion, deletedTimeMillis));
+    }
+
+    private static JsonOutput.FieldWriter createDeletionWriter(long deletedVersion, long deletedTimeMillis) {
+        return json -> {
+            json.writeNumberField("deleted_version", deletedVersion);
+            if (deletedTimeMillis != 0) {
+                json.writeNumberField("deleted_time_ms", deletedTimeMillis);
+            }
+        };
     }
 
     /** {@code storedState} writes the values against which the condition was checked. */

@@ -68,6 +68,7 @@ public final class DocumentWrites {
                         previous,
                         workspace.getDeletedVersion(),
                         rules.tracksLostSources(),
+                        rules.lowersSources(),
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
@@ -124,7 +125,10 @@ public final class DocumentWrites {
         if ((operation.hasIfDeletedVersion() && publicDeletedVersion != operation.getIfDeletedVersion())
                 || (operation.hasMaxDeletedVersion()
                         && workspace.getDeletedVersion() > operation.getMaxDeletedVersion())) {
-            return WorkspaceWrites.createDeletionResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion, workspace);
+            return WorkspaceWrites.createDeletionResult(Outcome.WORKSPACE_REOPENED, publicDeletedVersion, workspace)
+                    .toBuilder()
+                    .setDeletedTimeMillis(workspace.getDeletedTimeMillis())
+                    .build();
         }
         return null;
     }

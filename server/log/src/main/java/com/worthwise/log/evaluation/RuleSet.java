@@ -7,11 +7,13 @@ package com.worthwise.log.evaluation;
  * @param tracksLostSources false if any source version replaces a lost row, and a restore compares every field that a tombstone retains
  * @param countsRestrictions false if a change leaves the workspace's number of restricted documents unknown
  * @param refusesAmbiguousReopening false if the acknowledged version of a deletion always reopens the workspace
+ * @param lowersSources false if an overwriting restore of equal content keeps higher source versions
  */
 public record RuleSet(
         boolean ordersFields,
         boolean tracksLostSources,
         boolean countsRestrictions,
-        boolean refusesAmbiguousReopening) {
-    public static final RuleSet CURRENT = new RuleSet(true, true, true, true);
+        boolean refusesAmbiguousReopening,
+        boolean lowersSources) {
+    public static final RuleSet CURRENT = new RuleSet(true, true, true, true, true);
 }

@@ -57,6 +57,7 @@ public final class DocumentRestore {
      *
      * @param deletedVersion the version of the workspace's latest deletion, or 0
      * @param isCurrentFormat false in entries of earlier releases, which compare every retained field, and take 1 for 1.0
+     * @param lowersSources false in entries of earlier releases, in which equal content keeps its higher source versions
      * @param isTextLost no replica can read the stored text
      * @param textEqual is called only for a live document with the chunks of the operation
      */
@@ -65,6 +66,7 @@ public final class DocumentRestore {
             DocumentRow stored,
             long deletedVersion,
             boolean isCurrentFormat,
+            boolean lowersSources,
             boolean isTextLost,
             BooleanSupplier textEqual) {
         Restore restore = operation.getRestore();
@@ -102,6 +104,10 @@ public final class DocumentRestore {
                 unchanged = false;
             } else if (field == Field.ATTRIBUTES && isCurrentFormat && mayReplace && !dropped) {
                 unchanged &= hasEqualNotation(operation, stored);
+            }
+            if (lowersSources && restore.getReplacesSources()) {
+                SourceVersion source = selectReplacingSource(operation, field, stored, stored.getVersion());
+                unchanged &= (source.getUnset() ? SourceOrder.NONE : source.getSourceVersion()) >= storedVersion;
             }
         }
         if (refusal != null) {

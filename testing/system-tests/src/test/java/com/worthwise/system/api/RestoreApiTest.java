@@ -39,6 +39,30 @@ class RestoreApiTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            put    | 'text': 'one', 'readers': ['*'] | 'text': 'one', 'readers': ['*'], 'source_version': 1
+            put    | 'text': 'one', 'readers': ['*'] | 'text': 'one', 'source_version': 1
+            put    | 'text': 'one'                   | 'text': 'one', 'readers': ['*']
+            patch  | 'readers': ['*']                | 'text': 'one', 'readers': ['*'], 'source_version': 1
+            patch  | 'title': ''                     | 'text': 'one', 'readers': ['*'], 'source_version': 1
+            delete | 'if_deleted_version': 0         | 'deleted': true, 'source_version': 1
+            """)
+    void overwriteOfEqualContentLowersTheSourceVersions(String operationName, String fields, String record) {
+        writePage("put", "'text': 'one', 'readers': ['*'], 'source_version': 1", 200);
+        writePage(operationName, fields + ", 'source_version': 9", 200);
+
+        assertThat(writePage("restore", "'overwrite': true, " + record, 200).has("unchanged"))
+                .isFalse();
+        assertThat(writePage("restore", "'overwrite': true, " + record, 200).has("unchanged"))
+                .isTrue();
+
+        writePage("put", "'text': 'two', 'title': 'Two', 'readers': ['hr'], 'source_version': 2", 200);
+        assertField("title", "'Two'");
+        assertField("readers", "['hr']");
+        assertField("source_version", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             put    | 'text': 'two'
             patch  | 'readers': ['hr']
             patch  | 'title': 'Two'

@@ -77,7 +77,8 @@ final class BackupTest {
                         .lines())
                 .containsExactlyInAnyOrder(
                         "{'export':'start'}",
-                        "{'export':'end','line_count':4}",
+                        "{'export':'end','line_count':5}",
+                        "{'workspace_id':'" + workspaceId + "','document_id':'plain','deleted':true,'readers':['*']}",
                         "{'workspace_id':'" + workspaceId
                                 + "','document_id':'ordered','deleted':true,'readers':['*'],'source_version':2}",
                         "{'workspace_id':'" + workspaceId
@@ -86,8 +87,8 @@ final class BackupTest {
                                 + ",TIME}",
                         "{'workspace_id':'" + emptyId + "','deleted':false}");
 
-        assertCounts(CommandResult.runOnCluster(cluster, "import", file.toString(), "--json", "--wait"), 4, 0, 0);
-        assertCounts(CommandResult.runOnCluster(cluster, "import", file.toString(), "--json"), 0, 4, 0);
+        assertCounts(CommandResult.runOnCluster(cluster, "import", file.toString(), "--json", "--wait"), 5, 0, 0);
+        assertCounts(CommandResult.runOnCluster(cluster, "import", file.toString(), "--json"), 0, 5, 0);
 
         assertThatThrownBy(() -> client.writeDocument(createPut("ordered", "secret", 1)))
                 .hasMessageContaining("409 stale_source_version");
@@ -262,6 +263,22 @@ final class BackupTest {
                     .extracting(Document::text, Document::readers)
                     .containsExactly("two", List.of("hr"));
         }
+    }
+
+    @Test
+    void importOfATombstoneKeepsReadersThatItsDeleteDidNotSet() throws IOException {
+        List<String> readers = List.of("*", "guest");
+        client.writeDocument(WriteOperation.delete(workspaceId, "a").withSourceVersion(3));
+        String file = exportWorkspace();
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("two").withReaders(readers).withSourceVersion(2));
+        client.writeDocument(createPut("a", "four", 4));
+
+        importFile(workspaceId, file);
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).isEqualTo(readers);
     }
 
     @Test

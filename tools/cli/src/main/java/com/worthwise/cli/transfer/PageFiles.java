@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.text.Normalizer.Form;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class PageFiles {
     private static final Pattern HIDDEN_PATH = Pattern.compile(
             "(^|/)(\\.|(__MACOSX|\\$RECYCLE\\.BIN|System Volume Information|@eaDir|#recycle)(/|$))",
             Pattern.CASE_INSENSITIVE);
+
+    /** Notion names this directory anew in each export. */
+    private static final Pattern EXPORT_ROOT = Pattern.compile("^Export-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}/");
 
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
     /** The bytes of a long path that its ID keeps before, and again after, the hash. */
@@ -67,15 +71,21 @@ final class PageFiles {
         try (InputStream input = content.get()) {
             String text = TextInput.readPage(input, encoding);
             RecordFiles.requireNoRecords(path, text);
-            requireUniquePath(location, path, text);
+            String pagePath = EXPORT_ROOT.matcher(path).replaceFirst("");
+            requireUniquePath(location, pagePath, text);
+            List<String> equivalentIds = new ArrayList<>(listEquivalentIds(idPrefix + pagePath));
+            if (!pagePath.equals(path)) {
+                // Earlier releases kept the directory in the ID.
+                equivalentIds.add(createDocumentId(idPrefix + path));
+            }
             DocumentWrite fields = DocumentWrite.ofText(text)
                     .withTitle(PageTitles.findTitle(text, path.substring(path.lastIndexOf('/') + 1)));
             return Optional.of(new ImportRecord.OfDocument(
                     location,
                     sizeBytes,
                     workspaceId,
-                    DocumentRecord.ofFields(createDocumentId(idPrefix + path), fields),
-                    listEquivalentIds(idPrefix + path),
+                    DocumentRecord.ofFields(createDocumentId(idPrefix + pagePath), fields),
+                    equivalentIds,
                     ImportRecord.Origin.FILE));
         } catch (IOException e) {
             report.recordFailure(location, TerminalText.describeFileError(e));

@@ -19,9 +19,15 @@ final class PageTitles {
 
     private static final Pattern FRONT_MATTER =
             Pattern.compile("\\s*+---[ \\t]*+(?=\\R)(.*?)\\R(?:---|\\.\\.\\.)[ \\t]*+(?=\\R|\\z)", Pattern.DOTALL);
+    private static final Pattern TOML_FRONT_MATTER =
+            Pattern.compile("\\s*+\\+{3}[ \\t]*+(?=\\R)(.*?)\\R\\+{3}[ \\t]*+(?=\\R|\\z)", Pattern.DOTALL);
+    /** Matches the title, or the first table, after which a title is no longer the page's. */
+    private static final Pattern TOML_TITLE_LINE =
+            Pattern.compile("^[ \\t]*+(?:title[ \\t]*=(.*)|\\[)", Pattern.MULTILINE | Pattern.CASE_INSENSITIVE);
+
     private static final Pattern TITLE_LINE =
             Pattern.compile("^title[ \\t]*:(.*)", Pattern.MULTILINE | Pattern.CASE_INSENSITIVE);
-    private static final Pattern HEADING = Pattern.compile("\\s*+#\\h++(.{1,500}?)(?:\\h+#+)?\\h*(?:\\R|\\z)");
+    private static final Pattern HEADING = Pattern.compile("\\s*+#{1,6}+\\h++(.{1,500}?)(?:\\h+#+)?\\h*(?:\\R|\\z)");
     private static final Pattern UNDERLINED_HEADING = Pattern.compile("\\s*+(.{1,500}+)\\R={2,}+\\h*+(?:\\R|\\z)");
     /** The extension, and the ID that Notion appends to a name. */
     private static final Pattern NAME_SUFFIX = Pattern.compile("( [0-9a-f]{32})?\\.\\w+$");
@@ -32,6 +38,14 @@ final class PageTitles {
         Matcher frontMatter = FRONT_MATTER.matcher(text);
         boolean hasFrontMatter = frontMatter.lookingAt();
         String title = hasFrontMatter ? readTitleField(frontMatter.group(1)).strip() : "";
+        if (!hasFrontMatter && frontMatter.usePattern(TOML_FRONT_MATTER).lookingAt()) {
+            hasFrontMatter = true;
+            // YAML reads the quoted strings of TOML.
+            Matcher line = TOML_TITLE_LINE.matcher(frontMatter.group(1));
+            title = line.find() && line.group(1) != null
+                    ? readTitleField("title: " + line.group(1)).strip()
+                    : "";
+        }
         for (Pattern pattern : List.of(HEADING, UNDERLINED_HEADING)) {
             Matcher heading = pattern.matcher(text).region(hasFrontMatter ? frontMatter.end() : 0, text.length());
             if (title.isEmpty() && heading.lookingAt()) {

@@ -175,6 +175,12 @@ final class RefusedReaders {
         String source =
                 document.fieldSources() == null ? null : document.fieldSources().get(fieldName);
         if (source == null) {
+            // A delete does not set the readers, and a tombstone has these if no write has.
+            if (fieldName.equals("readers")
+                    && document.deleted()
+                    && List.of("*").equals(document.readers())) {
+                return 0;
+            }
             return Objects.requireNonNullElse(document.sourceVersion(), 0L);
         }
         return source.matches("\\d{1,16}:.*") ? Long.parseLong(source.substring(0, source.indexOf(':'))) : 0;

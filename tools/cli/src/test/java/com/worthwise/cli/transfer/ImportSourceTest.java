@@ -129,6 +129,9 @@ final class ImportSourceTest {
             ---;tags: a;---;text;---;# Later                  | Café
             ---;---;# Heading                                 | Heading
             Heading;=======;text                              | Heading
+            ## Heading;text                                   | Heading
+            +++;title = "A \\"b\\"" # note;+++;# Heading        | A "b"
+            +++;[extra];title = 'Other';+++;;# Heading        | Heading
             text;title: No;# Later                            | Café
             """)
     void findsTitle(String lines, String expectedTitle) {
@@ -136,6 +139,16 @@ final class ImportSourceTest {
             assertThat(PageTitles.findTitle(lines.replace(";", lineEnding), "Cafe\u0301 " + "0a".repeat(16) + ".md"))
                     .isEqualTo(expectedTitle);
         }
+    }
+
+    @Test
+    void omitsTheRootDirectoryOfANotionExport() throws IOException {
+        Path root = Files.createDirectory(directory.resolve("Export-11111111-aaaa-4aaa-8aaa-111111111111"));
+        Files.writeString(root.resolve("page.md"), TEXT);
+
+        readSource(new DirectorySource(directory, UTF_8, "w", ""));
+
+        assertThat(documents).containsOnlyKeys("page.md");
     }
 
     @Test
