@@ -24,3 +24,28 @@ wait ends only when the partition's timestamps have passed the time of the refus
 - `Struct.get` and the JSON converter replace null by the column's default. With `readers DEFAULT '{*}'`, that would publish a page.
 - Without `REPLICA IDENTITY FULL`, an update has no former row, so a move between workspaces would leave the old page. Such a record stops the task.
 - Debezium sends a placeholder for an unchanged large value. For the text the sink sends a patch; any other such field is invalid.
+
+## The redesign
+
+**Problem.** A tester broke the sink in twelve ways on a real pipeline. It trusted the worker's offsets, retried whole batches, and took the timeout above as proof. The rule since then: once the sink has
+caught up, every page equals its row. If it cannot, the page is no more public than its row, or a task has failed and names the cause. The options were compared by reading Kafka Connect 4.4 and Debezium 3.7, and only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A workspace refuses puts | Pausing the partition delays all its workspaces. A retry topic needs a producer and its configuration. A dead letter loses a valid record | The latest change of each page waits in memory, in a queue for each workspace, and holds back the committed offset |
+| Those changes exceed the memory | Forgetting them and replaying from the first would apply an older, more public state over a restriction | Evict the content and keep the offset. The task seeks back for at most a second, in turns with new records. At the bound of the offsets it pauses, or fails for a quota |
+| Has the partition ended? | A sink task gets no end offsets, and an empty `put` also means a pause or an unreachable broker | Seek to the last record. Three deliveries of it without a successor, a third of the timeout apart, are the end. Time inside `put` does not count |
+| Is a stale record a repeat, or from another partition? | Repairing a false restriction afterwards would widen readers during a replay | Remember the version and commit time of 50,000 pages. A record that the source committed no later than the stored version is harmless |
+| A replay has more stale pages than are tracked | Failing made a long replay impossible | Drop the oldest. Backward versions are in the newest records |
+| Debezium's offset is beyond a restored log | No `offset.mismatch.strategy` prefers a slot that is behind. A heartbeat query that compares positions sees nothing once the log has passed the offset | `ResumeFromSlot` |
+| An insert waits for a delete | Locking the former row misses one that is not committed. An advisory lock for each ID exhausts the lock table. A second update for every insert doubles the topic | A second update only if the sequence moved during the insert |
+
+**What failed.** The first version failed the task whenever memory was full and the largest queue waited for a quota. Five of 24 seeds of `SinkSimulationTest` showed that an outage of another workspace fills it too.
+Now the quota's changes alone must fill it.
+
+**Limits.**
+
+- After a restart, a put that was refused before can apply ahead of its successor, so its wider readers hold until the replay reaches that one.
+- If the key lacks the document ID, a stale delete is taken as harmless unless the task remembers the stored version.
+- If the worker confirms the former database's offset to a restored slot before it has stored a new one, a further restart skips changes until the log has reached it. By reading, that takes a flush within the first moments of streaming.
+- An unavailable log partition delays each attempt, and so the other workspaces, by the gateway's timeout.

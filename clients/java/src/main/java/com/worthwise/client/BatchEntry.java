@@ -27,6 +27,9 @@ final class BatchEntry {
     /** An attempt without a response can still change the document, at any later time. */
     boolean mayApplyLater;
 
+    /** The caller has chosen {@link #ifDeletedVersion}, and handles each refusal itself. */
+    boolean returnsRefusals;
+
     @Nullable
     Long ifDeletedVersion;
 

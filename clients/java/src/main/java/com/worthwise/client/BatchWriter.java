@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
 final class BatchWriter {
@@ -38,12 +39,17 @@ final class BatchWriter {
     }
 
     List<BatchResult> writeOperations(List<WriteOperation> operations) {
+        return writeEntries(operations.stream().map(BatchWriter::createEntry).iterator());
+    }
+
+    List<BatchResult> tryOperations(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion) {
         return writeEntries(operations.stream()
-                .map(operation -> new BatchEntry(
-                        new DocumentKey(operation.workspaceId(), operation.documentId()),
-                        operation,
-                        operation.isIdempotent(),
-                        operation.storesSourceVersion()))
+                .map(operation -> {
+                    BatchEntry entry = createEntry(operation);
+                    entry.returnsRefusals = true;
+                    entry.ifDeletedVersion = getDeletedVersion.applyAsLong(operation.workspaceId());
+                    return entry;
+                })
                 .iterator());
     }
 
@@ -69,6 +75,14 @@ final class BatchWriter {
                 .iterator());
     }
 
+    private static BatchEntry createEntry(WriteOperation operation) {
+        return new BatchEntry(
+                new DocumentKey(operation.workspaceId(), operation.documentId()),
+                operation,
+                operation.isIdempotent(),
+                operation.storesSourceVersion());
+    }
+
     private List<BatchResult> writeEntries(Iterator<BatchEntry> entries) {
         UnsettledDocuments unsettled = new UnsettledDocuments();
         List<BatchResult> results = new ArrayList<>();
@@ -91,7 +105,8 @@ final class BatchWriter {
     private List<BatchResult> sendBatch(List<BatchEntry> batch, UnsettledDocuments unsettled) {
         List<BatchEntry> encoded =
                 batch.stream().filter(entry -> entry.result == null).toList();
-        addDeletionConditions(encoded);
+        addDeletionConditions(
+                encoded.stream().filter(entry -> !entry.returnsRefusals).toList());
         sendWithRetries(encoded, unsettled);
         return batch.stream().map(entry -> Objects.requireNonNull(entry.result)).toList();
     }
@@ -124,6 +139,9 @@ final class BatchWriter {
                 break;
             }
             pending = recordResults(pending, extractResults(attempt, pending.size()));
+            if (batch.getFirst().returnsRefusals && (problem == null || problem.status() < 500)) {
+                break;
+            }
             if (correctDeletionConditions(pending)) {
                 continue;
             }

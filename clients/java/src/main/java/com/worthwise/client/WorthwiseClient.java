@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client. Failed requests throw {@link WorthwiseException}. */
@@ -113,6 +114,16 @@ public final class WorthwiseClient implements AutoCloseable {
      */
     public List<BatchResult> writeBatch(List<WriteOperation> operations, long ifDeletedVersion) {
         return batchWriter.writeOperations(operations, ifDeletedVersion);
+    }
+
+    /**
+     * For a caller that schedules its own retries. Unlike {@link #writeBatch(List)}, it returns a 429 or 412 at once, and resends
+     * only a request that failed as a whole with 5xx or got no response.
+     *
+     * @param getDeletedVersion returns the {@code if_deleted_version} for a workspace ID
+     */
+    public List<BatchResult> tryWriteBatch(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion) {
+        return batchWriter.tryOperations(operations, getDeletedVersion);
     }
 
     /**

@@ -70,6 +70,7 @@ final class RetryCases {
                 ? DocumentWrite.ofText("x".repeat(fields.get("text_length").asInt()))
                 : DocumentWrite.EMPTY;
         content = fields.has("title") ? content.withTitle(fields.get("title").asText()) : content;
+        content = fields.has("readers") ? content.withReaders(listTexts(fields.get("readers"))) : content;
         return new WriteOperation(
                 fields.get("op").asText(),
                 fields.get("workspace_id").asText(),

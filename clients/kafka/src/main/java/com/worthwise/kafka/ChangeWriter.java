@@ -1,114 +1,157 @@
 package com.worthwise.kafka;
 
-import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.WorkspaceDeletion;
 import com.worthwise.client.model.WriteOperation;
-import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Applies changes, and restricts the page of each one that it cannot apply. */
+/** Makes one attempt at operations, and interprets their results. Only an error of a gateway can make a record invalid. */
 final class ChangeWriter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeWriter.class);
+    private static final String WORKSPACE_REOPENED = "workspace_reopened";
+    private static final int MAX_DELETION_COUNT = 10_000;
+    private static final WorkspaceDeletion NO_DELETION = new WorkspaceDeletion(0, 0);
 
-    /** A change that no retry can apply. */
-    record Rejection(PageChange change, String cause) {}
-
-    private final WorthwiseClient client;
-    private final ReplayTracker replays;
-
-    ChangeWriter(WorthwiseClient client, ReplayTracker replays) {
-        this.client = client;
-        this.replays = replays;
+    /** See {@link com.worthwise.client.WorthwiseClient#tryWriteBatch}. */
+    @FunctionalInterface
+    interface BatchSender {
+        List<BatchResult> sendBatch(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion);
     }
 
-    /**
-     * Returns the rejected changes, whose pages have been restricted. All others are acknowledged or outdated. Throws {@link
-     * RetriableException} if all of {@code changes} have to be delivered again, which their source versions make harmless.
-     */
-    List<Rejection> writeChanges(List<PageChange> changes) {
-        Iterator<BatchResult> results = client.writeBatch(changes.stream()
-                        .map(PageChange::operation)
-                        .filter(Objects::nonNull)
-                        .toList())
-                .iterator();
-        List<Rejection> rejections = new ArrayList<>();
-        List<WriteOperation> restrictions = new ArrayList<>();
-        @Nullable BatchResult temporaryFailure = null;
-        for (PageChange change : changes) {
-            if (change.error() != null) {
-                rejections.add(new Rejection(change, change.error()));
-                restrictions.add(change.createRestriction(true));
-                continue;
-            }
-            BatchResult result = results.next();
-            if (result.isAcknowledged() || "stale_source_version".equals(result.code())) {
-                replays.recordResult(change, result.storedSourceVersion());
-            } else if (result.status() == 410) {
-                LOGGER.info("skipping a record of a deleted workspace: {}", PageChange.describeRecord(change.record()));
-            } else if (isTemporary(result)) {
-                temporaryFailure = result;
-                restrictions.add(change.createRestriction(true));
-            } else {
-                rejections.add(new Rejection(change, describeResult(result)));
-                // After a conflict the stored readers have this very version, so a versioned restriction would do
-                // nothing.
-                restrictions.add(change.createRestriction(result.status() != 409));
-            }
-        }
-        restrictPages(restrictions);
-        if (temporaryFailure != null) {
-            throw new RetriableException("the cluster cannot apply a record yet: " + describeResult(temporaryFailure));
-        }
-        return rejections;
+    enum Verdict {
+        APPLIED,
+        /** The page has a higher source version, or was changed after this very operation. */
+        STALE,
+        /** The source committed the change before the deletion of its workspace, which has been reopened. */
+        ERASED,
+        WORKSPACE_DELETED,
+        /** No retry can apply the operation. */
+        INVALID,
+        RETRY
     }
 
-    /** Returns only if each page is now at most as public as its restriction allows. */
-    void restrictPages(List<WriteOperation> restrictions) {
-        List<BatchResult> results = client.writeBatch(restrictions);
-        List<WriteOperation> withoutReaders = new ArrayList<>();
-        for (int index = 0; index < results.size(); index++) {
-            BatchResult result = results.get(index);
-            WriteOperation restriction = restrictions.get(index);
-            if (result.isAcknowledged() || result.status() == 410) {
-                continue;
-            }
-            String message = "cannot restrict the page of a record that was not applied: " + describeResult(result);
-            if (isTemporary(result)) {
-                throw new RetriableException(message);
-            }
-            if (!"invalid_request".equals(result.code()) && !"too_large".equals(result.code())) {
-                throw new ConnectException(message);
-            }
-            // If it is invalid even without readers, so are its IDs, and no such page exists.
-            if (!List.of().equals(restriction.fields().readers())) {
-                withoutReaders.add(new WriteOperation(
-                        restriction.op(),
-                        restriction.workspaceId(),
-                        restriction.documentId(),
-                        null,
-                        restriction.fields().withReaders(List.of())));
-            }
-        }
-        if (!withoutReaders.isEmpty()) {
-            restrictPages(withoutReaders);
-        }
+    /** {@code cause} is empty for {@link Verdict#APPLIED} and {@link Verdict#ERASED}. */
+    record Outcome(
+            Verdict verdict,
+            int status,
+            String code,
+            String cause,
+            @Nullable Long storedVersion) {}
+
+    private final BatchSender sender;
+    private final Map<String, WorkspaceDeletion> deletionsByWorkspaceId = new HashMap<>();
+
+    ChangeWriter(BatchSender sender) {
+        this.sender = sender;
     }
 
-    private static boolean isTemporary(BatchResult result) {
-        return result.status() == 424
-                || result.status() == 429
-                || (result.status() >= 500 && !"document_damaged".equals(result.code()))
-                || "quota_exceeded".equals(result.code());
+    /** Each of {@code changes} must have an operation. Throws {@link ConnectException} if the API key is refused. */
+    List<Outcome> writeChanges(List<PageChange> changes) {
+        return sendOperations(
+                changes.stream()
+                        .map(change -> Objects.requireNonNull(change.operation()))
+                        .toList(),
+                index -> isErased(changes.get(index)));
     }
 
-    private static String describeResult(BatchResult result) {
-        return result.detail() + " (" + result.status() + " " + result.code() + ")";
+    /** Returns {@link Verdict#RETRY} for each page that may still be more public than its restriction allows. */
+    List<Outcome> restrictPages(List<WriteOperation> restrictions) {
+        Outcome[] outcomes = sendOperations(restrictions, _ -> false).toArray(Outcome[]::new);
+        // Invalid readers allow nobody. If that is invalid too, so are the IDs, and no such page exists.
+        int[] invalidIndexes = IntStream.range(0, outcomes.length)
+                .filter(index -> outcomes[index].verdict() == Verdict.INVALID)
+                .toArray();
+        List<Outcome> resends = sendOperations(
+                Arrays.stream(invalidIndexes)
+                        .mapToObj(index -> removeReaders(restrictions.get(index)))
+                        .toList(),
+                _ -> false);
+        for (int index = 0; index < invalidIndexes.length; index++) {
+            outcomes[invalidIndexes[index]] = resends.get(index);
+        }
+        return List.of(outcomes);
+    }
+
+    /** Resends an operation that got {@code workspace_reopened}, unless its index then passes {@code isErased}. */
+    private List<Outcome> sendOperations(List<WriteOperation> operations, IntPredicate isErased) {
+        if (deletionsByWorkspaceId.size() > MAX_DELETION_COUNT) {
+            deletionsByWorkspaceId.clear();
+        }
+        Outcome[] outcomes = new Outcome[operations.size()];
+        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+            IntStream.range(0, outcomes.length)
+                    .filter(index -> needsAttempt(outcomes[index]) && isErased.test(index))
+                    .forEach(index -> outcomes[index] = new Outcome(Verdict.ERASED, 412, "", "", null));
+            int[] indexes = IntStream.range(0, outcomes.length)
+                    .filter(index -> needsAttempt(outcomes[index]))
+                    .toArray();
+            if (indexes.length == 0) {
+                break;
+            }
+            List<BatchResult> results = sender.sendBatch(
+                    Arrays.stream(indexes).mapToObj(operations::get).toList(),
+                    workspaceId -> getDeletion(workspaceId).version());
+            for (int index = 0; index < indexes.length; index++) {
+                outcomes[indexes[index]] = interpretResult(operations.get(indexes[index]), results.get(index));
+            }
+        }
+        return List.of(outcomes);
+    }
+
+    private static boolean needsAttempt(@Nullable Outcome outcome) {
+        return outcome == null || outcome.code().equals(WORKSPACE_REOPENED);
+    }
+
+    private Outcome interpretResult(WriteOperation operation, BatchResult result) {
+        if (result.isAcknowledged()) {
+            return new Outcome(Verdict.APPLIED, result.status(), "", "", null);
+        }
+        String code = Objects.requireNonNullElse(result.code(), "");
+        String cause = result.detail() + " (" + result.status() + " " + code + ")";
+        if (code.equals(WORKSPACE_REOPENED) && result.deletedVersion() != null) {
+            deletionsByWorkspaceId.put(
+                    operation.workspaceId(),
+                    new WorkspaceDeletion(
+                            result.deletedVersion(), Objects.requireNonNullElse(result.deletedTimeMs(), 0L)));
+        }
+        Verdict verdict = switch (code) {
+            case "stale_source_version" -> Verdict.STALE;
+            case "workspace_deleted" -> Verdict.WORKSPACE_DELETED;
+            case "invalid_request", "too_large", "source_version_conflict", "not_found", "document_damaged" ->
+                Verdict.INVALID;
+            case "unauthorized", "forbidden" ->
+                throw new ConnectException("cannot write or restrict pages with worthwise.api.key: " + cause);
+            default -> Verdict.RETRY;
+        };
+        return new Outcome(verdict, result.status(), code, cause, result.storedSourceVersion());
+    }
+
+    /** A deletion clears the source versions, so only the time keeps a replay from bringing back its pages. */
+    private boolean isErased(PageChange change) {
+        Long sourceTimeMillis = change.origin().sourceTimeMillis();
+        return !change.hasOperation("delete")
+                && sourceTimeMillis != null
+                && sourceTimeMillis < getDeletion(change.page().workspaceId()).timeMs();
+    }
+
+    private WorkspaceDeletion getDeletion(String workspaceId) {
+        return deletionsByWorkspaceId.getOrDefault(workspaceId, NO_DELETION);
+    }
+
+    private static WriteOperation removeReaders(WriteOperation restriction) {
+        return new WriteOperation(
+                restriction.op(),
+                restriction.workspaceId(),
+                restriction.documentId(),
+                null,
+                restriction.fields().withReaders(List.of()));
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import com.worthwise.client.model.WriteOperation;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param readers who may read the page in the source after this record. Empty for a deletion, and if they are unknown
  */
 record PageChange(
-        SinkRecord record,
+        Origin origin,
         PageId page,
         @Nullable Long version,
         List<String> readers,
@@ -20,14 +21,42 @@ record PageChange(
         @Nullable String error) {
     record PageId(String workspaceId, String documentId) {}
 
+    /**
+     * @param sourceTimeMillis the time of the source's commit, or else the record's timestamp, or else null
+     * @param keyedByDocument the record's key has the document ID, so all records of its page are in one partition
+     */
+    record Origin(SinkRecord record, @Nullable Long sourceTimeMillis, boolean keyedByDocument) {}
+
+    /** Returns the partition from which {@code record} was read, whatever a transformation made of it. */
+    static TopicPartition getPartition(SinkRecord record) {
+        return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    }
+
     static String describeRecord(SinkRecord record) {
         return "topic=" + record.originalTopic() + " partition=" + record.originalKafkaPartition() + " offset="
                 + record.originalKafkaOffset();
     }
 
-    /** Returns the operation that narrows the page's readers. A {@code versioned} one leaves those of a later record alone. */
-    WriteOperation createRestriction(boolean versioned) {
+    TopicPartition getPartition() {
+        return getPartition(origin.record());
+    }
+
+    long getOffset() {
+        return origin.record().originalKafkaOffset();
+    }
+
+    boolean hasOperation(String name) {
+        return operation != null && operation.op().equals(name);
+    }
+
+    /** Returns the operation that narrows the page's readers, unless they have this change's version or a higher one. */
+    WriteOperation createRestriction() {
         WriteOperation restriction = WriteOperation.restrict(page.workspaceId(), page.documentId(), readers);
-        return versioned && version != null ? restriction.withSourceVersion(version) : restriction;
+        return version == null ? restriction : restriction.withSourceVersion(version);
+    }
+
+    /** Returns the operation that narrows the page's readers, unless they have a higher version than {@code storedVersion}. */
+    WriteOperation createRestriction(long storedVersion) {
+        return createRestriction().withSourceVersion(storedVersion + 1);
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WriteOperation;
+import com.worthwise.kafka.PageChange.Origin;
 import com.worthwise.kafka.PageChange.PageId;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +26,13 @@ final class RecordMapper {
     /** Throws {@link DataException} if the pages that {@code record} affects are unknown, so that none can be restricted. */
     List<PageChange> mapRecord(SinkRecord record) {
         Row value = Row.fromValue(record.value());
+        Origin origin = new Origin(
+                record, findSourceTime(record, value), readKey(record).hasField(settings.documentField()));
         if (!settings.debezium()) {
-            return List.of(mapRow(record, findPage(record, value), value, record.value() == null, 0));
+            // ExtractNewRecordState turns a delete into the former row with this flag.
+            boolean isFormerRow = "__deleted".equals(settings.deletedField())
+                    && "true".equals(String.valueOf(value.fields().get("__deleted")));
+            return List.of(mapRow(origin, findPage(record, value), value, record.value() == null, isFormerRow ? 1 : 0));
         }
         // Debezium follows each delete event with a tombstone.
         if (record.value() == null) {
@@ -36,18 +42,19 @@ final class RecordMapper {
         Row before = Row.fromValue(value.getValue("before"));
         Row after = Row.fromValue(value.getValue("after"));
         return switch (operation) {
-            case "c", "r" -> List.of(mapRow(record, findPage(record, after), after, false, 0));
-            case "u" -> mapUpdate(record, before, after);
+            case "c", "r" -> List.of(mapRow(origin, findPage(record, after), after, false, 0));
+            case "u" -> mapUpdate(origin, before, after);
             // The last version of the row is that of its last put.
-            case "d" -> List.of(mapRow(record, findPage(record, before), before, true, 1));
+            case "d" -> List.of(mapRow(origin, findPage(record, before), before, true, 1));
             default ->
                 throw new DataException(
                         "Debezium's op=" + operation + " names no page; delete rows instead of truncating");
         };
     }
 
-    private List<PageChange> mapUpdate(SinkRecord record, Row before, Row after) {
-        PageChange change = mapRow(record, findPage(record, after), after, false, 0);
+    private List<PageChange> mapUpdate(Origin origin, Row before, Row after) {
+        SinkRecord record = origin.record();
+        PageChange change = mapRow(origin, findPage(record, after), after, false, 0);
         PageId previousPage;
         try {
             previousPage = findPage(record, before);
@@ -59,14 +66,26 @@ final class RecordMapper {
         }
         return previousPage.equals(change.page())
                 ? List.of(change)
-                : List.of(mapRow(record, previousPage, after, true, 0), change);
+                : List.of(mapRow(origin, previousPage, after, true, 0), change);
     }
 
-    /** An ID comes from the record's key if that has the field. A key without fields is the document ID. */
+    /** A record that Debezium repeats has a new timestamp, but its former {@code source.ts_ms}. */
+    private @Nullable Long findSourceTime(SinkRecord record, Row value) {
+        Object commitTime = Row.fromValue(value.fields().get("source")).fields().get("ts_ms");
+        return settings.debezium() && commitTime instanceof Long millis && millis > 0 ? millis : record.timestamp();
+    }
+
+    /** A key without fields is the document ID. */
+    private Row readKey(SinkRecord record) {
+        return Row.fromValue(
+                record.key() instanceof String || record.key() instanceof Number
+                        ? Map.of(settings.documentField(), record.key())
+                        : record.key());
+    }
+
+    /** An ID comes from the record's key if that has the field. */
     private PageId findPage(SinkRecord record, Row row) {
-        Row key = record.key() instanceof String || record.key() instanceof Number
-                ? new Row(Map.of(settings.documentField(), record.key()))
-                : Row.fromValue(record.key());
+        Row key = readKey(record);
         String workspaceField = settings.workspaceField();
         return new PageId(
                 workspaceField == null
@@ -75,12 +94,14 @@ final class RecordMapper {
                 (key.hasField(settings.documentField()) ? key : row).getId(settings.documentField()));
     }
 
-    private PageChange mapRow(SinkRecord record, PageId page, Row row, boolean deleted, int versionIncrement) {
+    private PageChange mapRow(Origin origin, PageId page, Row row, boolean deleted, int versionIncrement) {
         List<String> readers = List.of();
         Long version = null;
         try {
             // Each step can fail, and the version and readers that are known until then restrict the page.
-            version = settings.usesOffsets() ? record.originalKafkaOffset() : readVersion(row) + versionIncrement;
+            version = settings.usesOffsets()
+                    ? origin.record().originalKafkaOffset()
+                    : readVersion(row) + versionIncrement;
             WriteOperation operation;
             if (deleted || isMarkedDeleted(row)) {
                 operation = WriteOperation.delete(page.workspaceId(), page.documentId());
@@ -89,11 +110,11 @@ final class RecordMapper {
                 readers = readersField == null
                         ? Objects.requireNonNull(settings.readers())
                         : row.getStrings(readersField);
-                operation = createWrite(page, row, readers);
+                operation = createWrite(origin.record(), page, row, readers);
             }
-            return new PageChange(record, page, version, readers, operation.withSourceVersion(version), null);
+            return new PageChange(origin, page, version, readers, operation.withSourceVersion(version), null);
         } catch (DataException e) {
-            return new PageChange(record, page, version, readers, null, String.valueOf(e.getMessage()));
+            return new PageChange(origin, page, version, readers, null, String.valueOf(e.getMessage()));
         }
     }
 
@@ -111,20 +132,30 @@ final class RecordMapper {
         return value != null && !List.of("false", "0").contains(value.toString());
     }
 
-    private WriteOperation createWrite(PageId page, Row row, List<String> readers) {
+    /** Debezium omits a text only in an update without the former row, which a change of the key turns into a create. */
+    private boolean mayOmitText(SinkRecord record) {
+        Row value = Row.fromValue(record.value());
+        return !settings.debezium()
+                || record.headers().lastWithName("__debezium.oldkey") != null
+                || (value.getText("op").equals("u")
+                        && Row.fromValue(value.getValue("before")).fields().get(settings.textField()) == null);
+    }
+
+    private WriteOperation createWrite(SinkRecord record, PageId page, Row row, List<String> readers) {
         Map<String, Object> attributes = new LinkedHashMap<>();
         for (String name : settings.attributeFields()) {
             attributes.compute(name, (_, _) -> row.getAttribute(name));
         }
         String title = settings.titleField() == null ? "" : row.getText(settings.titleField());
-        return row.isUnavailable(settings.textField())
-                ? WriteOperation.patch(
-                        page.workspaceId(),
-                        page.documentId(),
-                        new DocumentWrite(null, title, readers, attributes, null))
-                : WriteOperation.put(
-                        page.workspaceId(),
-                        page.documentId(),
-                        new DocumentWrite(row.getText(settings.textField()), title, readers, attributes, null));
+        DocumentWrite fields;
+        if (!row.isUnavailable(settings.textField())) {
+            fields = new DocumentWrite(row.getText(settings.textField()), title, readers, attributes, null);
+        } else if (mayOmitText(record)) {
+            return WriteOperation.patch(
+                    page.workspaceId(), page.documentId(), new DocumentWrite(null, title, readers, attributes, null));
+        } else {
+            fields = new DocumentWrite(Row.UNAVAILABLE_VALUE, title, readers, attributes, null);
+        }
+        return WriteOperation.put(page.workspaceId(), page.documentId(), fields);
     }
 }

@@ -4,26 +4,24 @@ import com.worthwise.client.model.WriteOperation;
 import com.worthwise.kafka.PageChange.PageId;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.sink.SinkRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the changes that were refused because their page has a higher source version. In a replay, the record with that version
- * follows in the topic. If the task reaches the present without it, the versions of the source have gone backwards.
+ * Tracks the changes that were refused because their page has a higher source version. Such a change is harmless if the source
+ * committed that version later, or if it follows in the partition, as in a replay. Otherwise the versions have gone backwards.
  */
 final class ReplayTracker {
-    /** About 1 KiB each. */
-    static final int MAX_PAGE_COUNT = 100_000;
+    /** For each of the two maps. Backward versions are in the newest records, so the oldest entries are dropped. */
+    static final int MAX_PAGE_COUNT = 50_000;
 
-    /** The latest refused change of a page, without its content. {@code firstOffset} and {@code refusalMillis} are those of the first. */
+    /** The latest refused change of a page, without its content. {@code firstOffset} is that of the first. */
     record StaleChange(
             TopicPartition partition,
             long version,
@@ -32,80 +30,94 @@ final class ReplayTracker {
             long firstOffset,
             long refusalMillis) {}
 
-    /** {@code timestampMillis} is that of the partition's latest record, which arrived at {@code arrivalMillis}. */
-    private record Position(long timestampMillis, long arrivalMillis) {}
+    private record Commit(long version, long sourceTimeMillis) {}
 
-    private final InstantSource clock;
+    private final InstantSource wallClock;
     private final long timeoutMillis;
-    private final Map<PageId, StaleChange> staleChanges = new LinkedHashMap<>();
-    private final Map<TopicPartition, Position> positions = new HashMap<>();
+    private final SequencedMap<PageId, StaleChange> staleChanges = new LinkedHashMap<>();
+    private final SequencedMap<PageId, Commit> recentCommits = new LinkedHashMap<>();
+    private final Map<TopicPartition, Long> sourceTimesByPartition = new HashMap<>();
 
-    ReplayTracker(InstantSource clock, Duration timeout) {
-        this.clock = clock;
+    ReplayTracker(InstantSource wallClock, Duration timeout) {
+        this.wallClock = wallClock;
         timeoutMillis = timeout.toMillis();
     }
 
-    boolean isEmpty() {
-        return staleChanges.isEmpty();
+    /** Records how far the source had come when it wrote {@code change}, the latest one of its partition. */
+    void recordPosition(PageChange change) {
+        sourceTimesByPartition.compute(
+                change.getPartition(), (_, _) -> change.origin().sourceTimeMillis());
     }
 
-    void recordPosition(SinkRecord record) {
-        long timestampMillis = Objects.requireNonNullElse(record.timestamp(), 0L);
-        positions.put(getPartition(record), new Position(timestampMillis, clock.millis()));
-    }
-
-    /** {@code storedVersion} is the page's source version if that refused {@code change}, and otherwise null. */
-    void recordResult(PageChange change, @Nullable Long storedVersion) {
-        long version = Objects.requireNonNull(change.version());
-        StaleChange earlier = staleChanges.get(change.page());
-        if (storedVersion != null && storedVersion > version) {
-            staleChanges.put(
-                    change.page(),
-                    new StaleChange(
-                            getPartition(change.record()),
-                            version,
-                            storedVersion,
-                            change.createRestriction(false),
-                            earlier == null ? change.record().originalKafkaOffset() : earlier.firstOffset(),
-                            earlier == null ? clock.millis() : earlier.refusalMillis()));
-        } else if (earlier != null && version >= earlier.storedVersion()) {
+    /** Records a change that is not known to be stale, whether or not it could be applied. */
+    void recordChange(PageChange change) {
+        Long version = change.version();
+        if (version == null) {
+            return;
+        }
+        StaleChange stale = staleChanges.get(change.page());
+        if (stale != null && version >= stale.storedVersion()) {
             staleChanges.remove(change.page());
+        }
+        Long sourceTimeMillis = change.origin().sourceTimeMillis();
+        Commit latest = recentCommits.get(change.page());
+        if (sourceTimeMillis != null && (latest == null || version > latest.version())) {
+            putBounded(recentCommits, change.page(), new Commit(version, sourceTimeMillis));
         }
     }
 
-    int getPageCount() {
-        return staleChanges.size();
+    /** Records a change whose page has the higher {@code storedVersion}. */
+    void recordStaleChange(PageChange change, long storedVersion) {
+        Commit latest = recentCommits.get(change.page());
+        Long sourceTimeMillis = change.origin().sourceTimeMillis();
+        StaleChange earlier = staleChanges.get(change.page());
+        if (latest != null && latest.version() >= storedVersion && sourceTimeMillis != null) {
+            if (sourceTimeMillis <= latest.sourceTimeMillis()) {
+                return;
+            }
+        } else if (change.hasOperation("delete") && !change.origin().keyedByDocument()) {
+            // The row has given up its page, and the next row with that ID can be in any partition.
+            staleChanges.remove(change.page());
+            return;
+        }
+        boolean continues = earlier != null && earlier.partition().equals(change.getPartition());
+        putBounded(
+                staleChanges,
+                change.page(),
+                new StaleChange(
+                        change.getPartition(),
+                        Objects.requireNonNull(change.version()),
+                        storedVersion,
+                        change.createRestriction(storedVersion),
+                        earlier != null && continues ? earlier.firstOffset() : change.getOffset(),
+                        wallClock.millis()));
     }
 
-    /** Returns the changes whose partition has passed the time of their refusal, or has ended, by the timeout. */
-    List<StaleChange> listOverdueChanges() {
-        long nowMillis = clock.millis();
+    /** Returns the changes whose partition {@code hasEnded}, or has a record from after their refusal and the timeout. */
+    List<StaleChange> listOverdueChanges(Predicate<TopicPartition> hasEnded) {
         return staleChanges.values().stream()
-                .filter(stale -> {
-                    Position position = Objects.requireNonNull(positions.get(stale.partition()));
-                    return position.timestampMillis() > stale.refusalMillis() + timeoutMillis
-                            || nowMillis > position.arrivalMillis() + timeoutMillis;
-                })
+                .filter(stale -> hasEnded.test(stale.partition())
+                        || sourceTimesByPartition.getOrDefault(stale.partition(), 0L)
+                                > stale.refusalMillis() + timeoutMillis)
                 .toList();
     }
 
-    /** Returns {@code offsets}, lowered so that a task that takes over reads each tracked record again. */
-    Map<TopicPartition, OffsetAndMetadata> limitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
-        for (StaleChange stale : staleChanges.values()) {
-            limited.computeIfPresent(
-                    stale.partition(),
-                    (_, offset) -> new OffsetAndMetadata(Math.min(offset.offset(), stale.firstOffset())));
+    /** Returns the offset in each partition from which a task that takes over must read, to meet each tracked change again. */
+    Map<TopicPartition, Long> findFirstOffsets() {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        staleChanges.values().forEach(stale -> offsets.merge(stale.partition(), stale.firstOffset(), Math::min));
+        return offsets;
+    }
+
+    void removePartition(TopicPartition partition) {
+        staleChanges.values().removeIf(stale -> stale.partition().equals(partition));
+        sourceTimesByPartition.remove(partition);
+    }
+
+    private static <V> void putBounded(SequencedMap<PageId, V> map, PageId page, V value) {
+        map.putLast(page, value);
+        if (map.size() > MAX_PAGE_COUNT) {
+            map.pollFirstEntry();
         }
-        return limited;
-    }
-
-    void removePartitions(Collection<TopicPartition> partitions) {
-        staleChanges.values().removeIf(stale -> partitions.contains(stale.partition()));
-        partitions.forEach(positions::remove);
-    }
-
-    private static TopicPartition getPartition(SinkRecord record) {
-        return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
     }
 }

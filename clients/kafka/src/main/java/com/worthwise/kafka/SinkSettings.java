@@ -25,11 +25,12 @@ record SinkSettings(
         @Nullable List<String> readers,
         List<String> attributeFields,
         @Nullable String deletedField,
+        boolean skipsInvalidRecords,
         Duration replayTimeout) {
     static final String PREFIX = "worthwise.";
     static final String OFFSET_VERSION = "@offset";
 
-    /** Short, because a refused put restricts its page only after this time. The worker then delivers it again. */
+    /** For the failover to another gateway. Short, because the task reads no record meanwhile. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Object REQUIRED = ConfigDef.NO_DEFAULT_VALUE;
@@ -66,6 +67,11 @@ record SinkSettings(
                 null,
                 "A field that deletes the page unless it is null or false.");
         defineProperty(
+                "skip.invalid",
+                ConfigDef.Type.BOOLEAN,
+                false,
+                "Logs an invalid record and continues, once its page is restricted.");
+        defineProperty(
                 "replay.timeout.ms",
                 ConfigDef.Type.LONG,
                 30_000L,
@@ -99,6 +105,7 @@ record SinkSettings(
                 config.getList(PREFIX + "readers"),
                 config.getList(PREFIX + "attribute.fields"),
                 config.getString(PREFIX + "deleted.field"),
+                config.getBoolean(PREFIX + "skip.invalid"),
                 Duration.ofMillis(config.getLong(PREFIX + "replay.timeout.ms")));
     }
 

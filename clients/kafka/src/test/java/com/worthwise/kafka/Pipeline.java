@@ -31,6 +31,7 @@ final class Pipeline implements AutoCloseable {
     private final ClusterFile cluster;
     private final PortRange ports = PortRange.reserveFreeRange();
     private final List<Process> processes = new ArrayList<>();
+    private Process server;
 
     Pipeline(Path directory, ClusterFile cluster) {
         this.directory = directory;
@@ -63,19 +64,53 @@ final class Pipeline implements AutoCloseable {
                         .waitFor())
                 .as("the exit code of initdb")
                 .isZero();
-        startPostgresProgram(
-                "postgres", "-D", data, "-h", "127.0.0.1", "-p", getPort(0), "-k", "", "-c", "wal_level=logical", "-F");
-        String url = "jdbc:postgresql://127.0.0.1:" + getPort(0) + "/postgres?user=postgres";
+        Connection connection = startServer("data");
+        connection.createStatement().execute(Files.readString(EXAMPLES.resolve("pages.sql")));
+        return connection;
+    }
+
+    /** Stops the server as a crash would. */
+    void stopServer(String directoryName) throws IOException, InterruptedException {
+        assertThat(startPostgresProgram("pg_ctl", "stop", "-m", "immediate", "-D", getDataDirectory(directoryName))
+                        .waitFor())
+                .as("the exit code of pg_ctl")
+                .isZero();
+        server.waitFor();
+    }
+
+    void copyData(String sourceName, String targetName) throws IOException, InterruptedException {
+        assertThat(startProcess("cp", List.of("cp", "-a"), getDataDirectory(sourceName), getDataDirectory(targetName))
+                        .waitFor())
+                .as("the exit code of cp")
+                .isZero();
+    }
+
+    Connection openConnection() throws SQLException {
+        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + getPort(0) + "/postgres?user=postgres");
+    }
+
+    Connection startServer(String directoryName) throws IOException, SQLException {
+        server = startPostgresProgram(
+                "postgres",
+                "-D",
+                getDataDirectory(directoryName),
+                "-h",
+                "127.0.0.1",
+                "-p",
+                getPort(0),
+                "-k",
+                "",
+                "-c",
+                "wal_level=logical",
+                "-F");
         Polling.waitUntil(Duration.ofMinutes(1), () -> {
-            try (Connection probe = DriverManager.getConnection(url)) {
+            try (Connection probe = openConnection()) {
                 return probe.isValid(1);
             } catch (SQLException _) {
                 return false;
             }
         });
-        Connection connection = DriverManager.getConnection(url);
-        connection.createStatement().execute(Files.readString(EXAMPLES.resolve("pages.sql")));
-        return connection;
+        return openConnection();
     }
 
     void startBroker() throws IOException, InterruptedException {
@@ -128,6 +163,10 @@ final class Pipeline implements AutoCloseable {
             process.destroyForcibly().waitFor();
         }
         ports.close();
+    }
+
+    private String getDataDirectory(String name) {
+        return directory.resolve("postgres").resolve(name).toString();
     }
 
     private String getPort(int index) {

@@ -20,6 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,6 +82,76 @@ class PostgresPipelineTest {
             statement.execute("UPDATE pages SET readers = '{group:hr}' WHERE id = -1");
             assertThatThrownBy(() -> statement.execute("TRUNCATE pages")).hasMessageContaining("use DELETE");
             assertPagesEqualRows(client, statement);
+        }
+    }
+
+    @Test
+    void pagesEqualTheRowsAfterAWaitingInsertAHugeRowAndARestore() throws Exception {
+        assumeTrue(Pipeline.isPostgresInstalled(), "Debian's package postgresql is not installed");
+        try (TemporaryCluster cluster = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"));
+                WorthwiseClient client = cluster.getCluster().createClient();
+                Pipeline pipeline = new Pipeline(directory, cluster.getCluster().readClusterFile())) {
+            WORKSPACE_IDS.forEach(client::createWorkspace);
+            try (Connection connection = pipeline.startPostgres();
+                    Statement statement = connection.createStatement()) {
+                for (int id = 1; id <= 4; id++) {
+                    statement.execute(formatInsert(id));
+                }
+                insertWhileTheIdIsFreed(pipeline, statement);
+                // Both records have more characters than the JSON converter reads.
+                statement.execute("UPDATE pages SET body = repeat('long text ', 2100000) WHERE id = 2");
+                statement.execute("DELETE FROM pages WHERE id = 2");
+            }
+            pipeline.stopServer("data");
+            pipeline.copyData("data", "copy");
+
+            try (Connection connection = pipeline.startServer("data");
+                    Statement statement = connection.createStatement()) {
+                // Moves the log far beyond that of the copy.
+                statement.execute("CREATE TABLE events AS SELECT n FROM generate_series(1, 300000) n");
+                statement.execute("UPDATE pages SET status = 'edited'");
+                pipeline.startBroker();
+                Process worker = pipeline.startWorker();
+                assertPagesEqualRows(client, statement);
+                // Stores the source's offset.
+                worker.destroy();
+                worker.waitFor();
+            }
+            pipeline.stopServer("data");
+
+            try (Connection connection = pipeline.startServer("copy");
+                    Statement statement = connection.createStatement()) {
+                statement.execute("SELECT setval('page_versions', 1000001); UPDATE pages SET version = version");
+                statement.execute(
+                        "DELETE FROM pages WHERE id = 3; UPDATE pages SET readers = '{group:hr}' WHERE id = 4");
+                pipeline.startWorker();
+                assertPagesEqualRows(client, statement);
+            }
+        }
+    }
+
+    /** The insert of row 1 draws its version, and then waits for a transaction that gives the former row a higher one and deletes it. */
+    private static void insertWhileTheIdIsFreed(Pipeline pipeline, Statement observer) throws Exception {
+        try (Connection deleter = pipeline.openConnection();
+                Connection inserter = pipeline.openConnection();
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            deleter.createStatement().execute("BEGIN; UPDATE pages SET status = 'locked' WHERE id = 1");
+            Future<Boolean> insert =
+                    executor.submit(() -> inserter.createStatement().execute(formatInsert(1)));
+            while (!insert.isDone()
+                    && !observer.executeQuery("SELECT FROM pg_locks WHERE NOT granted")
+                            .next()) {
+                Thread.sleep(10);
+            }
+            ResultSet deleted = deleter.createStatement()
+                    .executeQuery("UPDATE pages SET status = 'last' WHERE id = 1 RETURNING version");
+            deleted.next();
+            deleter.createStatement().execute("DELETE FROM pages WHERE id = 1; COMMIT");
+            insert.get();
+
+            ResultSet inserted = observer.executeQuery("SELECT version FROM pages WHERE id = 1");
+            inserted.next();
+            assertThat(inserted.getLong(1)).isGreaterThan(deleted.getLong(1) + 1);
         }
     }
 

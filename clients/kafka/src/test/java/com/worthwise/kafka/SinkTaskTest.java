@@ -8,8 +8,10 @@ import com.worthwise.client.model.Document;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
+import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,7 +30,6 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -60,6 +62,8 @@ class SinkTaskTest {
     private Instant now = Instant.ofEpochSecond(1_000_000);
     private boolean hasDeadLetterQueue;
     private long nextOffset;
+    private boolean hasSeek;
+    private SinkRecord lastRecord;
     private WorthwiseSinkTask task;
 
     @BeforeAll
@@ -93,8 +97,7 @@ class SinkTaskTest {
         Document expected = readPage();
         assertThat(expected.readers()).isEqualTo(ANN);
 
-        stopTask();
-        task = null;
+        restartTask();
         putRecords(records.subList(0, 2));
         assertThat(findCommittedOffset()).isZero();
         // An old part of the topic can take longer than the timeout.
@@ -112,11 +115,18 @@ class SinkTaskTest {
     @ValueSource(booleans = {true, false})
     void backwardVersionRestrictsThePageAndFailsTheTask(boolean idle) {
         hasDeadLetterQueue = true;
-        putRows(createRow(100, PUBLIC), createRow(5, ANN));
-        now = now.plusSeconds(31);
+        putRows(createRow(100, PUBLIC));
+        now = now.plusMillis(1);
+        putRows(createRow(5, ANN));
 
-        assertThatThrownBy(() -> putRecords(
-                        idle ? List.of() : List.of(createEvent("c", null, replaceField(createRow(7, ANN), "id", 8)))))
+        assertThatThrownBy(() -> {
+                    if (idle) {
+                        waitInEndedPartition(30);
+                    } else {
+                        now = now.plusSeconds(31);
+                        putRows(replaceField(createRow(7, ANN), "id", 8));
+                    }
+                })
                 .hasMessageContainingAll("went backwards", "offset=1", "version=5", "100");
         assertThat(readPage().readers()).isEqualTo(ANN);
         assertThat(findCommittedOffset()).isEqualTo(1);
@@ -159,6 +169,7 @@ class SinkTaskTest {
         assertThatThrownBy(() -> putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), "text", 5)))
                 .hasMessageContaining("the field text must be a string");
         assertThat(readPage().readers()).isEqualTo(ANN);
+        assertThat(findCommittedOffset()).isZero();
     }
 
     @Test
@@ -176,26 +187,21 @@ class SinkTaskTest {
     }
 
     @Test
-    void refusedPutRestrictsThePageAndAppliesWhenItIsDeliveredAgain() throws Exception {
+    void refusedPutRestrictsThePageAndAppliesWhenItIsRetried() throws Exception {
         putRows(createRow(1, PUBLIC));
-        List<SinkRecord> edit = List.of(createEvent("c", null, createRow(3, ANN)));
         try (FakeEmbedderControl embedder =
                 new FakeEmbedderControl(cluster.getCluster().readClusterFile().embedder())) {
             embedder.setDocumentRate(0);
             try {
-                assertThatThrownBy(() -> {
-                            for (int index = 0; index < 500; index++) {
-                                // A copy of the first text would reuse its vector.
-                                putRows(replaceField(
-                                        replaceField(createRow(1, PUBLIC), "id", "filler " + index),
-                                        "text",
-                                        "filler " + index));
-                            }
-                        })
-                        .isInstanceOf(RetriableException.class);
-                assertThatThrownBy(() -> putRecords(edit))
-                        .isInstanceOf(RetriableException.class)
-                        .hasMessageContaining("429 backlog_full");
+                for (int index = 0; index < 500 && findCommittedOffset() == nextOffset; index++) {
+                    // A copy of the first text would reuse its vector.
+                    putRows(replaceField(
+                            replaceField(createRow(1, PUBLIC), "id", "filler " + index), "text", "filler " + index));
+                }
+                long refusedOffset = nextOffset - 1;
+                now = now.plusSeconds(1);
+                putRows(createRow(3, ANN));
+                assertThat(findCommittedOffset()).isEqualTo(refusedOffset);
                 assertThat(readPage())
                         .extracting(Document::text, Document::readers)
                         .containsExactly("text 1", ANN);
@@ -203,14 +209,106 @@ class SinkTaskTest {
                 embedder.setDocumentRate(null);
             }
         }
-        for (int attempt = 0; attempt < 20 && readPage().text().equals("text 1"); attempt++) {
-            try {
-                putRecords(edit);
-            } catch (RetriableException _) {
-                // The backlog has not drained yet.
-            }
-        }
+        Polling.waitUntil(Duration.ofMinutes(2), () -> {
+            waitInEndedPartition(1);
+            return findCommittedOffset() == nextOffset;
+        });
         assertThat(readPage().text()).isEqualTo("text 3");
+    }
+
+    @Test
+    void replayDoesNotCrossAReopening() {
+        List<SinkRecord> records = List.of(createEvent("c", null, createRow(1, PUBLIC)));
+        putRecords(records);
+        client.reopenWorkspace(workspaceId, client.deleteWorkspace(workspaceId).version());
+
+        restartTask();
+        putRecords(records);
+
+        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+        now = Instant.now().plusSeconds(60);
+        putRows(createRow(3, PUBLIC));
+        assertThat(readPage().text()).isEqualTo("text 3");
+        assertThat(findCommittedOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void replayWithOtherFieldsKeepsThePagePublic() {
+        hasDeadLetterQueue = true;
+        List<SinkRecord> records =
+                List.of(createEvent("c", null, createRow(1, ANN)), createEvent("c", null, createRow(3, PUBLIC)));
+        putRecords(records);
+
+        properties.put("worthwise.attribute.fields", "status,version");
+        restartTask();
+        putRecords(records);
+        waitInEndedPartition(100);
+
+        assertThat(deadLetters).singleElement().asString().contains("source_version_conflict");
+        assertThat(readPage().readers()).isEqualTo(PUBLIC);
+    }
+
+    @Test
+    void lateRecordsOfTheFormerRowOfAPageAreNoBackwardVersions() {
+        properties.put("worthwise.document.field", "slug");
+        Map<String, Object> formerRow = replaceField(replaceField(createRow(1, ANN), "id", 6), "slug", "7");
+        putRows(replaceField(createRow(3, PUBLIC), "slug", "7"));
+
+        restartTask();
+        putRecords(List.of(createEvent("c", null, formerRow), createEvent("d", formerRow, null)));
+        waitInEndedPartition(100);
+
+        assertThat(readPage().readers()).isEqualTo(PUBLIC);
+    }
+
+    @Test
+    void skipsAnInvalidRecordWithoutTheWorkersTolerance() {
+        properties.put("worthwise.skip.invalid", "true");
+
+        putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), "text", 5));
+
+        assertThat(readPage().readers()).isEqualTo(ANN);
+        assertThat(findCommittedOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void tombstoneWhoseDeleteWasCompactedFailsTheTask() {
+        putRows(createRow(1, PUBLIC), replaceField(createRow(3, PUBLIC), "id", 8));
+        nextOffset++;
+
+        assertThatThrownBy(() -> putRecords(List.of(createRecord(Map.of("id", 7), null))))
+                .hasMessageContaining("must not be compacted");
+    }
+
+    @Test
+    void flattenedDeleteFollowsTheVersionOfItsRow() {
+        properties.putAll(Map.of("worthwise.format", "plain", "worthwise.deleted.field", "__deleted"));
+
+        putRecords(Stream.of("false", "true")
+                .map(flag -> createRecord("7", replaceField(createRow(1, PUBLIC), "__deleted", flag)))
+                .toList());
+
+        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+    }
+
+    @Test
+    void recreatedTopicIsReadFromItsStart() {
+        putRows(createRow(1, PUBLIC), createRow(3, PUBLIC));
+        nextOffset = 0;
+
+        putRows(createRow(5, ANN));
+
+        assertThat(readPage().readers()).isEqualTo(ANN);
+    }
+
+    @Test
+    void textOfAWholeRowCanEqualThePlaceholder() {
+        Map<String, Object> before = createRow(1, PUBLIC);
+        putRows(before);
+
+        putRecords(List.of(createEvent("u", before, replaceField(createRow(3, ANN), "text", Row.UNAVAILABLE_VALUE))));
+
+        assertThat(readPage().text()).isEqualTo(Row.UNAVAILABLE_VALUE);
     }
 
     @Test
@@ -227,7 +325,12 @@ class SinkTaskTest {
 
     @Test
     void omittedTextIsKept() {
-        putRows(createRow(1, PUBLIC), replaceField(createRow(3, ANN), "text", "__debezium_unavailable_value"));
+        properties.remove("worthwise.workspace.field");
+        properties.put("worthwise.workspace.id", workspaceId);
+        putRows(createRow(1, PUBLIC));
+
+        putRecords(List.of(
+                createEvent("u", null, replaceField(createRow(3, ANN), "text", "__debezium_unavailable_value"))));
 
         assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("text 1", ANN);
     }
@@ -287,6 +390,21 @@ class SinkTaskTest {
         assertThatThrownBy(this::putRows).hasMessageContaining("exactly one of worthwise.readers.field and");
         properties.put("worthwise.reader.field", "readers");
         assertThatThrownBy(this::putRows).hasMessageContaining("unknown property worthwise.reader.field");
+    }
+
+    private void restartTask() {
+        stopTask();
+        task = null;
+    }
+
+    /** Polls once a second. A poll gives a record only after the task's seek to the last one. */
+    private void waitInEndedPartition(int seconds) {
+        for (int second = 0; second <= seconds + 3; second++) {
+            now = now.plusSeconds(1);
+            List<SinkRecord> records = hasSeek ? List.of(lastRecord) : List.of();
+            hasSeek = false;
+            putRecords(records);
+        }
     }
 
     private Document readPage() {
@@ -349,6 +467,7 @@ class SinkTaskTest {
         if (task == null) {
             task = startTask();
         }
+        lastRecord = records.isEmpty() ? lastRecord : records.getLast();
         task.put(records);
     }
 
@@ -360,12 +479,17 @@ class SinkTaskTest {
             deadLetters.add(failure.getMessage());
             return CompletableFuture.completedFuture(null);
         };
-        WorthwiseSinkTask started = new WorthwiseSinkTask(() -> now);
+        WorthwiseSinkTask started = new WorthwiseSinkTask(real -> new SinkSession.Environment(
+                real.sender(), () -> now, () -> now.toEpochMilli(), real.maxPendingBytes()));
         started.initialize((SinkTaskContext) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {SinkTaskContext.class},
-                (_, method, _) ->
-                        hasDeadLetterQueue && method.getName().equals("errantRecordReporter") ? reporter : null));
+                getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, method, _) -> {
+                    hasSeek |= method.getName().equals("offset");
+                    return switch (method.getName()) {
+                        case "errantRecordReporter" -> hasDeadLetterQueue ? reporter : null;
+                        case "assignment" -> Set.of(PARTITION);
+                        default -> null;
+                    };
+                }));
         started.start(properties);
         return started;
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedVersion with status 409: the version of the document or its tombstone
  * @param storedSourceVersion with status 409: the document's highest source version, if it has one
  * @param replaced the fields of a live document that a restore changed, or {@code deletion}. Null if there are none
+ * @param deletedTimeMs with {@code workspace_reopened}: the time of the workspace's latest deletion, if it is known
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchResult(
@@ -34,7 +35,8 @@ public record BatchResult(
         @Nullable Long restrictedCount,
         @Nullable Long storedVersion,
         @Nullable Long storedSourceVersion,
-        @Nullable List<String> replaced) {
+        @Nullable List<String> replaced,
+        @Nullable Long deletedTimeMs) {
     public BatchResult(
             int status,
             long version,
@@ -58,6 +60,7 @@ public record BatchResult(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -77,7 +80,8 @@ public record BatchResult(
                 null,
                 null,
                 problem.storedSourceVersion(),
-                null);
+                null,
+                problem.deletedTimeMs());
     }
 
     @JsonIgnore
@@ -93,7 +97,7 @@ public record BatchResult(
                 detail == null ? "" : detail,
                 retryable,
                 deletedVersion,
-                null,
+                deletedTimeMs,
                 storedSourceVersion);
     }
 }

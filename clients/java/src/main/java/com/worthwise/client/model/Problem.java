@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An error of the API. {@code deletedVersion} accompanies status 410, and for a read so does {@code deletedTimeMs}.
+ * An error of the API. {@code deletedVersion} accompanies status 410 and {@code workspace_reopened}. The latter, and the 410 of a read, can have {@code deletedTimeMs}.
  *
  * @param storedSourceVersion with status 409: the document's highest source version, if it has one
  */

@@ -1,0 +1,53 @@
+package com.worthwise.kafka;
+
+import com.worthwise.client.model.WriteOperation;
+import com.worthwise.kafka.PageChange.PageId;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** A change that is not finished, and so holds back the committed offset of its partition. */
+final class PendingChange {
+    /** A patch does not replace the text of an earlier put, so both can be pending. */
+    record Key(PageId page, boolean patch) {
+        static Key fromChange(PageChange change) {
+            return new Key(change.page(), change.hasOperation("patch"));
+        }
+    }
+
+    final Key key;
+    final TopicPartition partition;
+    final long offset;
+    final @Nullable Long version;
+    final long sizeBytes;
+
+    /** Null while it is evicted, in which case only the topic has it. */
+    @Nullable
+    PageChange change;
+
+    /** Null once the cluster has acknowledged it. */
+    @Nullable
+    WriteOperation restriction;
+
+    /** Why the record is invalid. It is reported once its page is restricted. */
+    @Nullable
+    String error;
+
+    /** Null unless the change waits for a retry. */
+    @Nullable
+    RetryQueue queue;
+
+    PendingChange(PageChange change, WriteOperation restriction) {
+        key = Key.fromChange(change);
+        partition = change.getPartition();
+        offset = change.getOffset();
+        version = change.version();
+        sizeBytes = Row.estimateRecordBytes(change.origin().record());
+        this.change = change;
+        this.restriction = restriction;
+    }
+
+    PageChange getChange() {
+        return Objects.requireNonNull(change, "the change is evicted");
+    }
+}

@@ -1,0 +1,224 @@
+package com.worthwise.kafka;
+
+import com.worthwise.kafka.PageChange.PageId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest unfinished change of each page. Above {@code maxBytes}, changes whose pages are restricted are evicted: only their
+ * offsets remain, and they are read from the topic again when their queue has drained.
+ */
+final class PendingChanges {
+    /** The heap that an evicted change occupies. */
+    static final int EVICTED_BYTES = 400;
+
+    private final long maxBytes;
+    private final Map<PendingChange.Key, PendingChange> changesByKey = new HashMap<>();
+    private final SequencedSet<PendingChange> unrestricted = new LinkedHashSet<>();
+    private final SequencedMap<RetryQueue.Key, RetryQueue> queues = new LinkedHashMap<>();
+    private long loadedBytes;
+
+    PendingChanges(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    int countChanges() {
+        return changesByKey.size();
+    }
+
+    /** Returns true if no further record should be read, although all that can be evicted has been. */
+    boolean isFull() {
+        return loadedBytes > 2 * maxBytes || (long) changesByKey.size() * EVICTED_BYTES > maxBytes;
+    }
+
+    @Nullable
+    PendingChange findChange(PageId page, boolean patch) {
+        return changesByKey.get(new PendingChange.Key(page, patch));
+    }
+
+    @Nullable
+    RetryQueue findQueue(PageChange change) {
+        return queues.get(RetryQueue.Key.fromChange(change));
+    }
+
+    /** Returns the largest queue that waits for a quota, if such queues alone make this {@link #isFull}. */
+    Optional<RetryQueue> findBlockingQuota() {
+        List<RetryQueue> blocked = queues.values().stream()
+                .filter(queue -> queue.lastRefusal.code().equals("quota_exceeded"))
+                .toList();
+        return blocked.stream().mapToLong(RetryQueue::countChanges).sum() * EVICTED_BYTES > maxBytes
+                ? blocked.stream().max(Comparator.comparingInt(RetryQueue::countChanges))
+                : Optional.empty();
+    }
+
+    /** Adds {@code pending}, which needs its restriction, in place of any change with its key. */
+    void addChange(PendingChange pending) {
+        Optional.ofNullable(changesByKey.get(pending.key)).ifPresent(this::removeChange);
+        changesByKey.put(pending.key, pending);
+        unrestricted.add(pending);
+        loadedBytes += pending.sizeBytes;
+    }
+
+    /** Moves {@code pending} to the end of its workspace's queue. */
+    void scheduleRetry(PendingChange pending, ChangeWriter.Outcome refusal, long nowMillis) {
+        RetryQueue queue = queues.computeIfAbsent(
+                RetryQueue.Key.fromChange(pending.getChange()), key -> new RetryQueue(key, refusal, nowMillis));
+        queue.lastRefusal = refusal;
+        queue.loaded.addLast(pending);
+        queue.loadedBytes += pending.queue == null ? pending.sizeBytes : 0;
+        pending.queue = queue;
+    }
+
+    void removeChange(PendingChange pending) {
+        if (!changesByKey.remove(pending.key, pending)) {
+            return;
+        }
+        unrestricted.remove(pending);
+        long bytes = pending.change == null ? 0 : pending.sizeBytes;
+        loadedBytes -= bytes;
+        RetryQueue queue = pending.queue;
+        if (queue != null) {
+            queue.loaded.remove(pending);
+            queue.evicted.remove(pending);
+            queue.loadedBytes -= bytes;
+            if (queue.countChanges() == 0) {
+                queues.remove(queue.key);
+            }
+        }
+    }
+
+    /** Returns the number of removed changes. */
+    int removeChanges(Predicate<PendingChange> predicate) {
+        List<PendingChange> removed =
+                changesByKey.values().stream().filter(predicate).toList();
+        removed.forEach(this::removeChange);
+        return removed.size();
+    }
+
+    /** Returns up to {@code limit} changes that need their restriction, which move behind all others. */
+    List<PendingChange> rotateUnrestricted(int limit) {
+        List<PendingChange> selected = unrestricted.stream().limit(limit).toList();
+        selected.forEach(unrestricted::addLast);
+        return selected;
+    }
+
+    void markRestricted(PendingChange pending) {
+        pending.restriction = null;
+        unrestricted.remove(pending);
+    }
+
+    /** Returns the next attempt of each queue that is due, up to {@code limit} changes in all. Those queues move behind the others. */
+    Map<RetryQueue, List<PendingChange>> rotateDueQueues(int limit, long nowMillis) {
+        Map<RetryQueue, List<PendingChange>> attempts = new LinkedHashMap<>();
+        int remainingCount = limit;
+        for (RetryQueue queue : queues.values()) {
+            if (remainingCount > 0 && queue.retryMillis <= nowMillis && !queue.loaded.isEmpty()) {
+                List<PendingChange> attempt = queue.loaded.stream()
+                        .limit(Math.min(queue.attemptSize, remainingCount))
+                        .toList();
+                attempts.put(queue, attempt);
+                remainingCount -= attempt.size();
+            }
+        }
+        attempts.keySet().forEach(queue -> queues.putLast(queue.key, queue));
+        return attempts;
+    }
+
+    /** Returns the earliest time at which a queue is due, or {@code Long.MAX_VALUE}. */
+    long findNextRetryMillis() {
+        return queues.values().stream()
+                .filter(queue -> !queue.loaded.isEmpty())
+                .mapToLong(queue -> queue.retryMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    Map<TopicPartition, Long> findFirstOffsets() {
+        return findFirstOffsets(changesByKey.values().stream());
+    }
+
+    /** Evicts the last changes of each queue that exceeds its share of {@code maxBytes}. A queue keeps one while memory allows. */
+    void evictChanges() {
+        if (loadedBytes <= maxBytes) {
+            return;
+        }
+        for (RetryQueue queue : queues.values()) {
+            List<PendingChange> evicted = new ArrayList<>();
+            for (PendingChange pending : queue.loaded.reversed()) {
+                long keptBytes = loadedBytes > 2 * maxBytes ? queue.loadedBytes : queue.loadedBytes - pending.sizeBytes;
+                if (keptBytes < getShareBytes()) {
+                    break;
+                }
+                if (pending.restriction == null) {
+                    pending.change = null;
+                    queue.loadedBytes -= pending.sizeBytes;
+                    loadedBytes -= pending.sizeBytes;
+                    evicted.add(pending);
+                }
+            }
+            evicted.forEach(queue.loaded::remove);
+            queue.evicted.addAll(evicted);
+        }
+    }
+
+    /** Returns the first offset in each partition of the evicted changes whose queues use at most half of their share. */
+    Map<TopicPartition, Long> findReloadOffsets() {
+        return findFirstOffsets(queues.values().stream()
+                .filter(queue -> queue.loadedBytes <= getShareBytes() / 2)
+                .flatMap(queue -> queue.evicted.stream()));
+    }
+
+    boolean canReloadChanges() {
+        return queues.values().stream().anyMatch(queue -> !queue.evicted.isEmpty() && hasCapacity(queue));
+    }
+
+    /** Takes {@code change}, which has been read again, if it is evicted and its queue has capacity. */
+    void reloadChange(PageChange change) {
+        PendingChange pending = changesByKey.get(PendingChange.Key.fromChange(change));
+        if (pending == null
+                || pending.change != null
+                || pending.offset != change.getOffset()
+                || !pending.partition.equals(change.getPartition())) {
+            return;
+        }
+        RetryQueue queue = Objects.requireNonNull(pending.queue);
+        if (hasCapacity(queue)) {
+            if (queue.loaded.isEmpty()) {
+                // It gets an attempt before it can be evicted again.
+                queue.retryMillis = Long.MIN_VALUE;
+            }
+            pending.change = change;
+            queue.evicted.remove(pending);
+            queue.loaded.addLast(pending);
+            queue.loadedBytes += pending.sizeBytes;
+            loadedBytes += pending.sizeBytes;
+        }
+    }
+
+    private boolean hasCapacity(RetryQueue queue) {
+        return queue.loadedBytes < getShareBytes();
+    }
+
+    private long getShareBytes() {
+        return Math.max(1, maxBytes / queues.size());
+    }
+
+    private static Map<TopicPartition, Long> findFirstOffsets(Stream<PendingChange> changes) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        changes.forEach(pending -> offsets.merge(pending.partition, pending.offset, Math::min));
+        return offsets;
+    }
+}

@@ -1,0 +1,228 @@
+package com.worthwise.kafka;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state of a started task: which records are new, where the consumer reads next, and which offsets may be committed. */
+final class SinkSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SinkSession.class);
+
+    /** @param maxPendingBytes see {@link PendingChanges} */
+    record Environment(
+            ChangeWriter.BatchSender sender,
+            InstantSource wallClock,
+            LongSupplier monotonicMillis,
+            long maxPendingBytes) {}
+
+    private final SinkSettings settings;
+    private final SinkTaskContext context;
+    private final LongSupplier monotonicMillis;
+    private final RecordMapper mapper;
+    private final PendingChanges pending;
+    private final ReplayTracker replays;
+    private final ChangeFeed feed;
+    private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
+
+    /** The worker keeps a partition paused if it is assigned to this task again. */
+    private final Set<TopicPartition> pausedPartitions = new HashSet<>();
+
+    /** The total time outside {@link #putRecords}. */
+    private long pollMillis;
+
+    private long returnMillis;
+
+    SinkSession(SinkSettings settings, SinkTaskContext context, Environment environment) {
+        this.settings = settings;
+        this.context = context;
+        monotonicMillis = environment.monotonicMillis();
+        returnMillis = monotonicMillis.getAsLong();
+        mapper = new RecordMapper(settings);
+        pending = new PendingChanges(environment.maxPendingBytes());
+        replays = new ReplayTracker(environment.wallClock(), settings.replayTimeout());
+        feed = new ChangeFeed(
+                new ChangeWriter(environment.sender()),
+                pending,
+                replays,
+                monotonicMillis,
+                this::reportInvalidRecord,
+                context::requestCommit);
+    }
+
+    void putRecords(Collection<SinkRecord> records) {
+        pollMillis += Math.max(0, monotonicMillis.getAsLong() - returnMillis);
+        try {
+            acceptRecords(records);
+            feed.retryChanges();
+            feed.checkVersions(partition -> getCursor(partition).hasEnded());
+            pending.evictChanges();
+            positionConsumer();
+        } finally {
+            returnMillis = monotonicMillis.getAsLong();
+            // The worker calls put after each poll, also without records.
+            long retryMillis = Math.clamp(
+                    pending.findNextRetryMillis(), returnMillis + 1, returnMillis + RetryQueue.MAX_DELAY_MILLIS);
+            context.timeout(retryMillis - returnMillis);
+        }
+    }
+
+    /** Returns the first unfinished offset of each partition. The worker would replace one above {@code workerOffsets} by its own. */
+    Map<TopicPartition, OffsetAndMetadata> findCommittableOffsets(
+            Map<TopicPartition, OffsetAndMetadata> workerOffsets) {
+        Map<TopicPartition, Long> firstOffsets = pending.findFirstOffsets();
+        replays.findFirstOffsets().forEach((partition, offset) -> firstOffsets.merge(partition, offset, Math::min));
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        workerOffsets.forEach((partition, workerOffset) -> {
+            PartitionCursor cursor = cursors.get(partition);
+            if (cursor != null) {
+                long offset = Math.min(cursor.getNextOffset(), firstOffsets.getOrDefault(partition, Long.MAX_VALUE));
+                offsets.put(partition, new OffsetAndMetadata(Math.min(offset, workerOffset.offset())));
+            }
+        });
+        return offsets;
+    }
+
+    /** Forgets {@code partition}, which its next task reads from the committed offset. */
+    void removePartition(TopicPartition partition) {
+        if (cursors.remove(partition) != null) {
+            pending.removeChanges(entry -> entry.partition.equals(partition));
+            replays.removePartition(partition);
+        }
+    }
+
+    /** A cursor advances only when each change of its records is finished or pending. */
+    private void acceptRecords(Collection<SinkRecord> records) {
+        Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+        Map<TopicPartition, Long> lastOffsets = new HashMap<>();
+        List<PageChange> changes = new ArrayList<>();
+        List<String> unidentifiedRecords = new ArrayList<>();
+        for (SinkRecord record : records) {
+            TopicPartition partition = PageChange.getPartition(record);
+            long offset = record.originalKafkaOffset();
+            if (firstOffsets.putIfAbsent(partition, offset) == null) {
+                checkFirstOffset(partition, offset);
+            }
+            lastOffsets.put(partition, offset);
+            try {
+                if (offset >= getCursor(partition).getNextOffset()) {
+                    if (settings.debezium() && getCursor(partition).followsRemovedRecord(record)) {
+                        throw new DataException(
+                                "the delete event before this tombstone is missing; the topic must not be compacted");
+                    }
+                    changes.addAll(mapper.mapRecord(record));
+                } else {
+                    mapper.mapRecord(record).forEach(pending::reloadChange);
+                }
+            } catch (DataException e) {
+                unidentifiedRecords.add(PageChange.describeRecord(record) + ": " + e.getMessage());
+            }
+        }
+        Optional<String> outage = feed.applyChanges(changes);
+        // Skipping such a record could leave its page public, so it stops the task even with a dead letter queue.
+        if (!unidentifiedRecords.isEmpty()) {
+            throw new ConnectException("cannot identify the page of " + unidentifiedRecords.getFirst());
+        }
+        lastOffsets.forEach((partition, offset) ->
+                getCursor(partition).recordBatch(offset, monotonicMillis.getAsLong(), pollMillis));
+        // The worker logs this, and waits before it reads on. The batch that it delivers again has no new record.
+        if (outage.isPresent()) {
+            firstOffsets.forEach((partition, offset) -> getCursor(partition).expectRedelivery(offset));
+            throw new RetriableException("the cluster can neither write nor restrict pages: " + outage.get());
+        }
+    }
+
+    /** Notices the records that the broker has removed, given the first {@code offset} of a batch. */
+    private void checkFirstOffset(TopicPartition partition, long offset) {
+        if (cursors.containsKey(partition) && offset < getCursor(partition).getPosition()) {
+            LOGGER.warn("partition={} was truncated or recreated, and continues at offset={}", partition, offset);
+            removePartition(partition);
+        }
+        PartitionCursor cursor =
+                cursors.computeIfAbsent(partition, _ -> new PartitionCursor(partition, context, offset));
+        long seekOffset = cursor.findSeekOffset().orElse(offset);
+        if (seekOffset < offset) {
+            int changeCount = pending.removeChanges(entry -> entry.change == null
+                    && entry.partition.equals(partition)
+                    && entry.offset >= seekOffset
+                    && entry.offset < offset);
+            LOGGER.error(
+                    "retention or compaction has removed changeCount={} refused changes before partition={} offset={}."
+                            + " Their pages stay restricted until their rows change",
+                    changeCount,
+                    partition,
+                    offset);
+        }
+    }
+
+    private void positionConsumer() {
+        boolean canReload = pending.canReloadChanges();
+        cursors.values().forEach(cursor -> cursor.limitReload(canReload, monotonicMillis.getAsLong(), pollMillis));
+        if (canReload && cursors.values().stream().anyMatch(cursor -> cursor.mayStartReload(pollMillis))) {
+            pending.findReloadOffsets().forEach((partition, offset) -> {
+                if (getCursor(partition).mayStartReload(pollMillis)) {
+                    getCursor(partition).startReload(offset);
+                }
+            });
+        }
+        boolean isFull = pending.isFull();
+        if (isFull) {
+            pending.findBlockingQuota().ifPresent(SinkSession::failForQuota);
+        }
+        Set<TopicPartition> stalePartitions = replays.findFirstOffsets().keySet();
+        for (TopicPartition partition : context.assignment()) {
+            PartitionCursor cursor = cursors.get(partition);
+            boolean pauses = isFull && (cursor == null || cursor.isReading());
+            if (cursor != null && (isFull || !stalePartitions.contains(partition))) {
+                cursor.resetProbes(pollMillis);
+            } else if (cursor != null) {
+                cursor.probeEnd(settings.replayTimeout().toMillis(), pollMillis);
+            }
+            if (pauses) {
+                pausedPartitions.add(partition);
+                context.pause(partition);
+            } else if (pausedPartitions.remove(partition)) {
+                context.resume(partition);
+            }
+        }
+    }
+
+    /** A quota need never end, and the deletes that would free it are among the unread records. */
+    private static void failForQuota(RetryQueue queue) {
+        throw new ConnectException("the task has no memory for further records, because changeCount="
+                + queue.countChanges() + " changes of workspaceId=" + queue.key.workspaceId()
+                + " wait for its quota; raise max_chunks or the worker's heap: " + queue.lastRefusal.cause());
+    }
+
+    private void reportInvalidRecord(SinkRecord record, DataException failure) {
+        ErrantRecordReporter reporter = context.errantRecordReporter();
+        if (settings.skipsInvalidRecords()) {
+            LOGGER.error("{}", failure.getMessage());
+        } else if (reporter == null) {
+            throw failure;
+        } else {
+            reporter.report(record, failure);
+        }
+    }
+
+    private PartitionCursor getCursor(TopicPartition partition) {
+        return Objects.requireNonNull(cursors.get(partition));
+    }
+}

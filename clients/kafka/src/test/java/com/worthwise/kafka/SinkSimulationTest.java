@@ -1,0 +1,213 @@
+package com.worthwise.kafka;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.worthwise.client.WorthwiseClient;
+import com.worthwise.kafka.SinkSimulation.Fault;
+import com.worthwise.launcher.ClusterFile;
+import com.worthwise.launcher.ClusterSpec;
+import com.worthwise.launcher.TemporaryCluster;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Once the sink has caught up, every page equals its row. A page whose write is refused is no more public than its row, and delays no
+ * other. {@code -Dsimulation.first_seed} and {@code -Dsimulation.seed_count} select the random runs.
+ */
+class SinkSimulationTest {
+    private static final List<String> PUBLIC = List.of("*");
+    private static final List<String> ANN = List.of("user:ann");
+    private static final long AMPLE_BYTES = 1 << 24;
+
+    /** Holds about three records, and 55 evicted changes. */
+    private static final long SCARCE_BYTES = 22_000;
+
+    private static TemporaryCluster cluster;
+    private static ClusterFile clusterFile;
+    private static WorthwiseClient client;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"));
+        clusterFile = cluster.getCluster().readClusterFile();
+        client = cluster.getCluster().createClient();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.first_seed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seed_count", 24));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void pagesEqualTheRowsAfterRandomFaults(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (SinkSimulation run = startRun(seed, seed % 2 == 0 ? AMPLE_BYTES : SCARCE_BYTES)) {
+            for (int step = 0; step < 150; step++) {
+                int workerIndex = random.nextInt(SinkSimulation.WORKER_COUNT);
+                switch (random.nextInt(24)) {
+                    case 0 -> run.rebalanceWorkers(random.nextBoolean(), random.nextInt(4) == 0);
+                    case 1 -> run.crashWorker(workerIndex);
+                    case 2 -> run.getWorker(workerIndex).readsNothing = random.nextInt(3) == 0;
+                    case 3 -> run.repeatEvents(random.nextInt(12));
+                    case 4, 5 -> run.getWorker(workerIndex).commitOffsets();
+                    case 6, 7, 8 ->
+                        run.setFault(random.nextInt(3), Fault.values()[random.nextInt(Fault.values().length)]);
+                    case 9 -> run.advanceTime(random.nextInt(100_000));
+                    case 10, 11, 12, 13, 14, 15 ->
+                        IntStream.range(0, 1 + random.nextInt(8)).forEach(_ -> changeRow(run, random));
+                    default -> run.pollWorkers(1 + random.nextInt(3));
+                }
+            }
+            run.endInterruptions();
+            run.setFault(0, Fault.QUOTA);
+            run.setFault(1, Fault.NONE);
+            run.setFault(2, Fault.NONE);
+            run.pollWorkers(400);
+            run.assertPagesAreRestricted(0);
+            run.assertPagesEqualRows(1, 2);
+
+            run.setFault(0, Fault.NONE);
+            if (random.nextBoolean()) {
+                run.getWorker(0).commitOffsets();
+                run.crashWorker(0);
+            }
+            run.pollWorkers(600);
+            run.assertPagesEqualRows(0, 1, 2);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void rebalanceAndCrashDuringARefusalLoseNothing(Fault fault) {
+        try (SinkSimulation run = startRun(1, AMPLE_BYTES)) {
+            IntStream.range(0, 8).forEach(id -> run.putRow(id, 0, PUBLIC));
+            run.pollWorkers(20);
+            run.setFault(0, fault);
+            IntStream.range(0, 4).forEach(id -> run.putRow(id, 0, ANN));
+            IntStream.range(4, 8).forEach(run::deleteRow);
+            run.pollWorkers(1);
+
+            run.getWorker(0).readsNothing = true;
+            run.rebalanceWorkers(true, false);
+            run.pollWorkers(1);
+            run.getWorker(0).commitOffsets();
+            run.crashWorker(0);
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(50);
+
+            run.assertPagesEqualRows(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {AMPLE_BYTES, SCARCE_BYTES})
+    void limitOfOneWorkspaceDelaysNoOtherAndNoDelete(long maxPendingBytes) {
+        try (SinkSimulation run = startRun(2, maxPendingBytes)) {
+            IntStream.range(0, 4).forEach(id -> run.putRow(id, id % 2, PUBLIC));
+            run.pollWorkers(20);
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(10, 50).forEach(id -> run.putRow(id, 0, PUBLIC));
+            run.putRow(0, 0, ANN);
+            run.putRow(1, 1, ANN);
+            run.deleteRow(2);
+            run.deleteRow(3);
+            run.pollWorkers(40);
+
+            run.assertPagesAreRestricted(0);
+            run.assertPagesEqualRows(1);
+
+            run.setFault(0, Fault.RATE_LIMIT);
+            run.pollWorkers(400);
+            run.assertPagesEqualRows(0);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @Test
+    void taskWithoutMemoryWaitsForARateButFailsForAQuota() {
+        try (SinkSimulation run = startRun(3, SCARCE_BYTES)) {
+            run.setFault(0, Fault.RATE_LIMIT);
+            IntStream.range(0, 300).forEach(id -> run.putRow(id, 0, PUBLIC));
+            run.pollWorkers(3000);
+            run.assertPagesEqualRows(0);
+
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(0, 300).forEach(id -> run.putRow(id, 0, ANN));
+            assertThatThrownBy(() -> run.pollWorkers(200))
+                    .hasMessageContainingAll("raise max_chunks", "quota_exceeded");
+        }
+    }
+
+    @Test
+    void pauseAndOutageInAReplayAreNoBackwardVersions() {
+        try (SinkSimulation run = startRun(4, AMPLE_BYTES)) {
+            IntStream.range(0, 100).forEach(id -> run.putRow(id, 0, ANN));
+            IntStream.range(0, 100).forEach(id -> run.putRow(id, 0, PUBLIC));
+            run.pollWorkers(100);
+            run.crashWorker(0);
+            run.crashWorker(1);
+            run.pollWorkers(2);
+
+            run.getWorker(0).readsNothing = true;
+            run.pollWorkers(1000);
+            run.endInterruptions();
+            run.setFault(0, Fault.OUTAGE);
+            run.pollWorkers(1000);
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(400);
+
+            run.assertPagesEqualRows(0);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @Test
+    void backwardVersionsRestrictTheirPagesAndFailEachTask() {
+        try (SinkSimulation run = startRun(5, AMPLE_BYTES)) {
+            IntStream.range(0, 10).forEach(_ -> run.putRow(0, 0, PUBLIC));
+            run.pollWorkers(20);
+            run.resetVersions();
+            run.putRow(0, 0, ANN);
+
+            for (int restartCount = 0; restartCount < 2; restartCount++) {
+                assertThatThrownBy(() -> run.pollWorkers(400)).hasMessageContaining("went backwards");
+                run.assertPagesAreRestricted(0);
+                for (int workerIndex = 0; workerIndex < SinkSimulation.WORKER_COUNT; workerIndex++) {
+                    run.getWorker(workerIndex).commitOffsets();
+                    run.crashWorker(workerIndex);
+                }
+            }
+        }
+    }
+
+    private static SinkSimulation startRun(long seed, long maxPendingBytes) {
+        return new SinkSimulation(clusterFile, client, seed, maxPendingBytes);
+    }
+
+    private static void changeRow(SinkSimulation run, SplittableRandom random) {
+        int id = random.nextInt(16);
+        if (random.nextInt(4) == 0) {
+            run.deleteRow(id);
+        } else {
+            List<List<String>> readerLists = List.of(PUBLIC, ANN, List.of("user:ann", "user:bob"), List.of());
+            run.putRow(id, random.nextInt(5) == 0 ? random.nextInt(3) : id % 3, readerLists.get(random.nextInt(4)));
+        }
+    }
+}
