@@ -71,6 +71,11 @@ public final class SimulatedObjectStore {
         }
 
         @Override
+        public CompletableFuture<Boolean> hasObject(String name) {
+            return sendRequest(() -> objects.containsKey(name));
+        }
+
+        @Override
         public CompletableFuture<List<String>> listNames(String prefix, String afterName, int maxCount) {
             return sendRequest(() ->
                     objects.tailMap(afterName.compareTo(prefix) > 0 ? afterName : prefix, false).keySet().stream()

@@ -70,12 +70,17 @@ final class FileObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<Optional<ByteString>> readObject(String name) {
         return submitOperation("read", name, () -> {
-            try (InputStream input = Files.newInputStream(root.resolve(name))) {
+            try (InputStream input = Files.newInputStream(resolveCurrentPath(name))) {
                 return Optional.of(ByteString.readFrom(input));
             } catch (NoSuchFileException _) {
                 return Optional.empty();
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasObject(String name) {
+        return submitOperation("find", name, () -> Files.exists(resolveCurrentPath(name)));
     }
 
     @Override
@@ -111,6 +116,18 @@ final class FileObjectStore implements ObjectStore {
             }
             return true;
         });
+    }
+
+    /** An NFS client caches the absence of a file for up to a minute, unless its directory is opened: see nfs(5). */
+    private Path resolveCurrentPath(String name) throws IOException {
+        Path path = root;
+        for (Path segment : Path.of(name)) {
+            if (!Files.exists(path.resolve(segment)) && Files.isDirectory(path)) {
+                FileChannel.open(path).close();
+            }
+            path = path.resolve(segment);
+        }
+        return path;
     }
 
     private void collectNames(String prefix, String afterName, int maxCount, List<String> names) throws IOException {

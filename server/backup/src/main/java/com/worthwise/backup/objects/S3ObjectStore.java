@@ -2,12 +2,18 @@ package com.worthwise.backup.objects;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.backup.job.BackupSettings;
+import com.worthwise.runtime.network.HttpProxy;
 import com.worthwise.runtime.objects.ObjectStore;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,15 +29,18 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects under a prefix of an S3 bucket. It needs sorted listings and {@code If-None-Match} on writes. Objects have a few
@@ -41,6 +50,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3ObjectStore implements ObjectStore {
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final int FORBIDDEN = 403;
     private static final int PRECONDITION_FAILED = 412;
 
     private final String bucket;
@@ -63,8 +73,16 @@ final class S3ObjectStore implements ObjectStore {
                 : EnvironmentVariableCredentialsProvider.create();
     }
 
-    /** Sets the region and the defaults mode, because the library can otherwise ask the metadata service for either. */
     static S3Client createClient(BackupSettings settings, AwsCredentialsProvider credentials) {
+        return createClient(settings, credentials, System.getenv(), REQUEST_TIMEOUT);
+    }
+
+    /** Sets the region and the defaults mode, because the library can otherwise ask the metadata service for either. */
+    static S3Client createClient(
+            BackupSettings settings,
+            AwsCredentialsProvider credentials,
+            Map<String, String> environment,
+            Duration requestTimeout) {
         return S3Client.builder()
                 .endpointOverride(settings.resolveS3Endpoint())
                 .forcePathStyle(!settings.s3Endpoint().isEmpty())
@@ -74,14 +92,38 @@ final class S3ObjectStore implements ObjectStore {
                 // Objects have checksums of their own, and not every S3 server accepts the library's trailers.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                // Many servers require Content-MD5 on a deletion.
+                .addPlugin(LegacyMd5Plugin.create())
+                // HttpURLConnection cannot abort a write to a stalled TLS connection.
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .proxyConfiguration(configureProxy(settings.resolveS3Endpoint(), environment))
+                        .expectContinueEnabled(false)
                         .connectionTimeout(SOCKET_TIMEOUT)
                         .socketTimeout(SOCKET_TIMEOUT))
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .apiCallTimeout(REQUEST_TIMEOUT))
+                        .apiCallTimeout(requestTimeout))
                 .build();
+    }
+
+    /** The library's own rules for the proxy variables differ from those of the node's other connections. */
+    private static ProxyConfiguration configureProxy(URI endpoint, Map<String, String> environment) {
+        ProxyConfiguration.Builder configuration =
+                ProxyConfiguration.builder().useSystemPropertyValues(false).useEnvironmentVariableValues(false);
+        HttpProxy proxy = HttpProxy.findProxy(endpoint, environment);
+        if (proxy != null) {
+            String host = NetUtil.toSocketAddressString(
+                    proxy.address().getHostString(), proxy.address().getPort());
+            configuration.endpoint(URI.create("http://" + host));
+            String authorization = proxy.headers().get(HttpHeaderNames.PROXY_AUTHORIZATION);
+            if (authorization != null) {
+                byte[] decoded = Base64.getDecoder().decode(authorization.substring("Basic ".length()));
+                String[] credentials = new String(decoded, StandardCharsets.UTF_8).split(":", 2);
+                configuration.username(credentials[0]).password(credentials.length == 2 ? credentials[1] : "");
+            }
+        }
+        return configuration.build();
     }
 
     @Override
@@ -89,7 +131,10 @@ final class S3ObjectStore implements ObjectStore {
         return submitRequest("write", name, s3 -> {
             try {
                 s3.putObject(
-                        request -> request.bucket(bucket).key(encodeKey(name)).ifNoneMatch("*"),
+                        request -> request.bucket(bucket)
+                                .key(encodeKey(name))
+                                .ifNoneMatch("*")
+                                .contentMD5(computeMd5(content)),
                         RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream"));
                 return true;
             } catch (S3Exception e) {
@@ -110,8 +155,25 @@ final class S3ObjectStore implements ObjectStore {
                         (_, body) -> ByteString.readFrom(body)));
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
+            } catch (S3Exception e) {
+                // S3 hides the absence of a key from a client that may list only a prefix of the bucket.
+                if (e.statusCode() != FORBIDDEN || hasKey(s3, encodeKey(name))) {
+                    throw e;
+                }
+                return Optional.empty();
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasObject(String name) {
+        return submitRequest("find", name, s3 -> hasKey(s3, encodeKey(name)));
+    }
+
+    /** It lists the key, because the response to HEAD cannot tell a missing key from a forbidden one. */
+    private boolean hasKey(S3Client s3, String key) {
+        return s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(key)).contents().stream()
+                .anyMatch(object -> object.key().equals(key));
     }
 
     @Override
@@ -162,6 +224,15 @@ final class S3ObjectStore implements ObjectStore {
     public String getPath(String name) {
         int index = name.indexOf('/') + 1;
         return name.substring(0, index) + name.substring(index).replace('/', '.');
+    }
+
+    /** A bucket with Object Lock refuses an upload without it. */
+    private static String computeMd5(ByteString content) {
+        try {
+            return Md5Utils.md5AsBase64(content.newInput());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String encodeKey(String name) {

@@ -43,6 +43,8 @@ abstract class ObjectStoreContract {
 
         assertThat(waitForResult(getStore().readObject("data/a/large"))).contains(large);
         assertThat(waitForResult(getStore().readObject("data/a/missing"))).isEmpty();
+        assertThat(waitForResult(getStore().hasObject("data/a/large"))).isTrue();
+        assertThat(waitForResult(getStore().hasObject("data/a/larg"))).isFalse();
     }
 
     @Test

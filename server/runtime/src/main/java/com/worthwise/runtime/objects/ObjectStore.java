@@ -26,6 +26,9 @@ public interface ObjectStore {
      */
     CompletableFuture<List<String>> listNames(String prefix, String afterName, int maxCount);
 
+    /** Returns true if {@code name} exists, without reading it. */
+    CompletableFuture<Boolean> hasObject(String name);
+
     /** Deletes those of {@code names} that exist. */
     CompletableFuture<?> deleteObjects(List<String> names);
 
