@@ -40,6 +40,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [The continuous backup](continuous-backup.md)
 - [The bucket as a witness, and restores that the controller stores](witness.md)
+- [The backup's clock](backup-clock.md)
 - [An import is a log operation of its own](backup-restore.md)
 - [What an import may replace](what-an-import-may-replace.md)
 - [Command line and import](command-line.md)

@@ -3,6 +3,8 @@ package com.worthwise.backup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.job.BackupModels;
+import com.worthwise.backup.job.BackupPeers;
 import com.worthwise.backup.job.JobRunner;
 import com.worthwise.backup.job.VectorRebuild;
 import com.worthwise.backup.operation.BackupOperations;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
@@ -44,6 +47,7 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     private final BackupContext context;
     private final JobRunner jobs;
     private final EventLoop loop;
+    private final boolean reportsToLeader;
     private @Nullable Tasks tasks;
     private volatile @Nullable BackupOperations operations;
     private volatile @Nullable WitnessMonitor witness;
@@ -56,13 +60,20 @@ public final class BackupService implements RoleService, ControllerLink.Particip
 
     /**
      * @param models describes the node's embedder settings
+     * @param isSameModel compares the reference vectors of two records of one embedder
      * @param storeFactory opens a URL without any I/O
      */
-    public BackupService(NodeContext node, List<ModelRecord> models, Function<URI, ObjectStore> storeFactory) {
+    public BackupService(
+            NodeContext node,
+            List<ModelRecord> models,
+            BiPredicate<ModelRecord, ModelRecord> isSameModel,
+            Function<URI, ObjectStore> storeFactory) {
         this.node = node;
-        context = new BackupContext(node, models, storeFactory);
+        context = new BackupContext(node, new BackupModels(node, models, isSameModel), storeFactory);
         jobs = new JobRunner(context, replicasByRole);
         loop = node.environment().createEventLoop("backup");
+        reportsToLeader = context.getSettings().url().isPresent()
+                && node.controllerLink().getNode().getRolesList().contains(Role.LOG);
     }
 
     /** Call it before {@link #start}. {@code replicas} takes a partition ID for the log, and a replica ID for vectors. */
@@ -112,6 +123,15 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         registerHandler(
                 BackupMethods.START_OPERATION, request -> getOperations().startOperation(request));
         registerHandler(BackupMethods.GET_OPERATION, request -> getOperations().getOperation(request));
+        registerHandler(BackupMethods.REPORT_PEER, report -> {
+            // The gauges of a leader without backup.url need its operations too.
+            getOperations();
+            return CompletableFuture.completedFuture(context.getPeers().recordReport(report));
+        });
+        if (reportsToLeader) {
+            context.getPeers().loadProgress();
+            loop.scheduleRepeatedly(BackupPeers.REPORT_INTERVAL, this::sendPeerReport);
+        }
         registerGauge(
                 "worthwise.backup.lag.seconds",
                 "Age of the oldest acknowledged write that the backup can lack, at the controller's leader",
@@ -122,7 +142,7 @@ public final class BackupService implements RoleService, ControllerLink.Particip
                 report -> (double) report.getVectorLagMillis() / 1000);
         registerGauge(
                 "worthwise.backup.failing",
-                "1 at the controller's leader while an export, a manifest or the retention fails",
+                "1 at the controller's leader while the backup cannot run, or an export, a manifest or the retention fails",
                 report -> report.getDetail().isEmpty() ? 0 : 1);
         node.controllerLink().addParticipant(this);
     }
@@ -146,6 +166,9 @@ public final class BackupService implements RoleService, ControllerLink.Particip
             if (operations != null || context.getSettings().url().isPresent()) {
                 loop.execute(this::updateLeadership);
             }
+            if (reportsToLeader) {
+                loop.execute(this::sendPeerReport);
+            }
         }
         controllerMembership = Optional.of(response.getControllerMembership());
         WitnessMonitor monitor = witness;
@@ -163,6 +186,20 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     @Override
     public void handleHeartbeatFailure() {
         controllerMembership = Optional.empty();
+    }
+
+    private void sendPeerReport() {
+        String address = leaderAddress;
+        if (!address.isEmpty() && !address.equals(node.environment().getAddress())) {
+            node.environment()
+                    .getTransport()
+                    .call(
+                            address,
+                            BackupMethods.REPORT_PEER,
+                            context.getPeers().createReport(),
+                            BackupPeers.REPORT_INTERVAL)
+                    .thenAccept(context.getPeers()::adoptProgress);
+        }
     }
 
     private BackupReport createReport(BackupOperations current) {

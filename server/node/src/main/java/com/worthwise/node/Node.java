@@ -4,6 +4,7 @@ import com.worthwise.backup.BackupService;
 import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.control.ControllerService;
 import com.worthwise.control.recovery.SeedHistory;
+import com.worthwise.embedder.check.ReferenceVectors;
 import com.worthwise.gateway.GatewayService;
 import com.worthwise.log.LogService;
 import com.worthwise.protocol.message.GroupMembership;
@@ -72,7 +73,11 @@ public final class Node {
         stallMonitor = new LogStallMonitor(context);
         embedders = new NodeEmbedders(context);
         List<Role> roles = descriptor.getRolesList();
-        backup = new BackupService(context, embedders.getModels(), objectStoreFactory);
+        backup = new BackupService(
+                context,
+                embedders.getModels(),
+                (own, other) -> ReferenceVectors.isSameModel(environment.getSettings(), own, other),
+                objectStoreFactory);
         if (roles.contains(Role.LOG)) {
             RaftHost raftHost =
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);

@@ -13,6 +13,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor, Counter uploadedBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Bucket.class);
     private static final int MAX_ATTEMPT_COUNT = 6;
+    /** Bounds all attempts of a request, since a hung mount has no timeout. It leaves a retry after one timeout of S3. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     /** A listing takes this many names to find the newest manifest among foreign files. */
     private static final int LISTED_MANIFEST_COUNT = 16;
@@ -55,6 +58,16 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
                 parser,
                 object -> object.size() == reference.getSizeBytes()
                         && ObjectCodec.getChecksum(object) == reference.getChecksum());
+    }
+
+    /** Fails as REJECTED if the object of {@code reference} is missing. It does not read the content. */
+    public CompletableFuture<?> requireObject(ObjectReference reference) {
+        String name = ObjectNames.getDataName(reference);
+        return callStore(() -> store.hasObject(name)).thenAccept(exists -> {
+            if (!exists) {
+                throw createMissingError(name);
+            }
+        });
     }
 
     /** Writes {@code manifest} unless its sequence is taken. Only {@link #readNewestManifest} tells whether it is in effect. */
@@ -133,6 +146,10 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
         return tasks.runStep(() -> CompletableFuture.supplyAsync(computation, executor));
     }
 
+    private RpcException createMissingError(String name) {
+        return Tasks.createRejection("object " + getLocation(name) + " is missing");
+    }
+
     private String getLocation(String name) {
         return url + "/" + store.getPath(name);
     }
@@ -155,8 +172,7 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
         String location = getLocation(name);
         return callStore(() -> store.readObject(name))
                 .thenCompose(found -> runOnExecutor(() -> {
-                    ByteString object =
-                            found.orElseThrow(() -> Tasks.createRejection("object " + location + " is missing"));
+                    ByteString object = found.orElseThrow(() -> createMissingError(name));
                     M message = ObjectCodec.decodeObject(object, parser, location);
                     if (!isExpected.test(object)) {
                         throw ObjectCodec.createDamageError(location, "it has the content of another object");
@@ -166,10 +182,11 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
     }
 
     private <T> CompletableFuture<T> callStore(Supplier<CompletableFuture<T>> request) {
-        return tasks.<T>retryStep(MAX_ATTEMPT_COUNT, request).exceptionally(failure -> {
-            throw Futures.unwrapFailure(failure) instanceof UncheckedIOException cause
-                    ? new RpcException(RpcStatus.UNAVAILABLE, String.valueOf(cause.getMessage()))
-                    : RpcException.fromFailure(failure);
-        });
+        return tasks.<T>runWithTimeout(url.toString(), TIMEOUT, () -> tasks.retryStep(MAX_ATTEMPT_COUNT, request))
+                .exceptionally(failure -> {
+                    throw Futures.unwrapFailure(failure) instanceof UncheckedIOException cause
+                            ? new RpcException(RpcStatus.UNAVAILABLE, String.valueOf(cause.getMessage()))
+                            : RpcException.fromFailure(failure);
+                });
     }
 }

@@ -3,10 +3,12 @@ package com.worthwise.backup.continuous;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.job.BackupPeers;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.BackupManifest;
+import com.worthwise.protocol.message.BackupProgress;
 import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Timeline;
@@ -24,17 +26,17 @@ public final class BackupCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long FLUSH_INTERVAL_MILLIS = 1000;
-    private static final int MAX_START_ROUND_COUNT = 10;
+    private static final long MAX_START_MILLIS = 10_000;
     private static final long MAX_FLUSH_FAILURE_MILLIS = 60_000;
 
     private final BackupContext context;
     private final Bucket bucket;
     private final Tasks tasks;
-    private final long startMillis;
+    private final BackupPeers peers;
     private @Nullable BackupSession session;
     private volatile BackupManifest newest = BackupManifest.getDefaultInstance();
     private volatile boolean foreign;
-    private volatile String failure = "";
+    private volatile String failure;
     private long failureStartMillis;
     private long damageMillis;
     private long roundNumber;
@@ -48,13 +50,17 @@ public final class BackupCoordinator {
     private long leaseEndMillis;
 
     /** The replicas of a cluster that has just started can lack a leader or a state, so early failures are only retried. */
-    private int remainingStartRoundCount = MAX_START_ROUND_COUNT;
+    private boolean starting = true;
+
+    private long firstRoundMillis;
 
     public BackupCoordinator(BackupContext context, Bucket bucket) {
         this.context = context;
         this.bucket = bucket;
         tasks = bucket.tasks();
-        startMillis = context.getClock().getWallClockMillis();
+        peers = context.getPeers();
+        // A failure outlasts the election, until a round has succeeded.
+        failure = peers.getProgress().getFailure();
     }
 
     /** Runs rounds until the scope of the bucket is cancelled. */
@@ -67,25 +73,20 @@ public final class BackupCoordinator {
     /** Thread-safe. */
     public BackupReport createReport() {
         BackupManifest manifest = newest;
-        String detail = failure;
+        String detail = describeFailure();
+        BackupProgress.Builder progress = peers.getProgress().toBuilder();
+        boolean hasRestorePoint = progress.getSequence() > 0;
+        if (manifest.getSequence() > 0) {
+            // A peer can have replaced the progress by that of a deposed leader.
+            BackupReports.recordManifest(progress, manifest, foreign);
+            hasRestorePoint = coversOwnKeys(manifest.getPartitionsList());
+        }
         BackupReport.State state = foreign
                 ? BackupReport.State.FOREIGN
                 : !detail.isEmpty()
                         ? BackupReport.State.FAILING
-                        : coversOwnKeys(manifest.getPartitionsList())
-                                ? BackupReport.State.RUNNING
-                                : BackupReport.State.STARTING;
-        return BackupReport.newBuilder()
-                .setState(state)
-                .setUrl(bucket.url().toString())
-                .setDetail(detail)
-                .setOldestTimeMillis(manifest.getOldestTimeMillis())
-                .setNewestTimeMillis(manifest.getTimeMillis())
-                .setLagMillis(computeLagMillis(manifest.getPartitionsList()))
-                .setVectorLagMillis(computeLagMillis(manifest.getVectorsList()))
-                .setSizeBytes(
-                        Chains.sumBytes(manifest.getPartitionsList()) + Chains.sumBytes(manifest.getVectorsList()))
-                .build();
+                        : hasRestorePoint ? BackupReport.State.RUNNING : BackupReport.State.STARTING;
+        return BackupReports.createReport(peers, progress.build(), state, detail);
     }
 
     /** Returns true if the newest manifest that this coordinator has read is of the cluster's timeline. */
@@ -126,8 +127,7 @@ public final class BackupCoordinator {
         if (!url.equals(bucket.url()) || !ownsBackup()) {
             return false;
         }
-        damageMillis = Math.max(
-                damageMillis, Math.min(timeMillis + 1, context.getClock().getWallClockMillis()));
+        damageMillis = Math.max(damageMillis, Math.min(timeMillis + 1, peers.getWallClockMillis()));
         return true;
     }
 
@@ -138,14 +138,9 @@ public final class BackupCoordinator {
                         == context.getNode().timeline().getBucketTimeline().getTimelineId();
     }
 
-    private long computeLagMillis(List<ObjectChain> chains) {
-        long completeMillis = coversOwnKeys(chains)
-                ? chains.stream()
-                        .mapToLong(ObjectChain::getCompleteMillis)
-                        .min()
-                        .orElseThrow()
-                : startMillis;
-        return Math.abs(context.getClock().getWallClockMillis() - completeMillis);
+    private String describeFailure() {
+        String current = failure;
+        return current.isEmpty() ? peers.describeDisagreement() : current;
     }
 
     private boolean isRoundDue() {
@@ -153,7 +148,7 @@ public final class BackupCoordinator {
         boolean handsOver = !foreign
                 && handOver.successorTimelineId() != 0
                 && handOver.successorTimelineId() != newest.getSuccessorTimelineId();
-        boolean urgent = handsOver || flushedRoundNumber > completeRoundNumber || remainingStartRoundCount > 0;
+        boolean urgent = handsOver || flushedRoundNumber > completeRoundNumber || starting;
         long elapsedMillis = context.getClock().getMonotonicMillis() - roundStartMillis;
         return Timelines.isDefined(context.getNode().timeline().getBucketTimeline())
                 && !context.getNode().router().listRoutes().isEmpty()
@@ -166,6 +161,7 @@ public final class BackupCoordinator {
     private CompletableFuture<Boolean> runRound() {
         roundNumber++;
         roundStartMillis = context.getClock().getMonotonicMillis();
+        firstRoundMillis = roundNumber == 1 ? roundStartMillis : firstRoundMillis;
         return refreshSession()
                 .thenApply(current -> {
                     current.replaceObjectsBefore(damageMillis);
@@ -191,21 +187,21 @@ public final class BackupCoordinator {
         return bucket.readNewestManifest().thenCompose(manifest -> {
             Timeline timeline = context.getNode().timeline().getBucketTimeline();
             if (session != null && session.continuesAfter(manifest, timeline)) {
-                newest = manifest;
+                recordManifest(manifest);
                 return CompletableFuture.completedFuture(session);
-            }
-            if (manifest.getSequence() < newest.getSequence()) {
-                LOGGER.warn(
-                        "restore points were deleted from {}: the newest has sequence={}, but had {}",
-                        bucket.url(),
-                        manifest.getSequence(),
-                        newest.getSequence());
             }
             closeSession();
             context.getNode().timeline().observeBucketTimeline(manifest.getTimeline());
+            boolean wasForeign = foreign;
             foreign = Timelines.areDifferent(timeline, manifest.getTimeline())
                     && !Timelines.supersedes(timeline, manifest.getTimeline());
-            newest = manifest;
+            if (wasForeign && !foreign) {
+                recordFailure("");
+            }
+            if (!foreign) {
+                checkForDeletedManifests(manifest);
+            }
+            recordManifest(manifest);
             if (foreign) {
                 throw Tasks.createRejection(
                         bucket.url() + " holds the backup of another cluster, on timeline "
@@ -216,6 +212,27 @@ public final class BackupCoordinator {
                     context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
             return CompletableFuture.completedFuture(session);
         });
+    }
+
+    private void recordManifest(BackupManifest manifest) {
+        newest = manifest;
+        peers.updateProgress(progress -> BackupReports.recordManifest(progress, manifest, foreign));
+    }
+
+    /** An emptied bucket gets a new backup. A directory is more probably not mounted, and a new backup there would be local. */
+    private void checkForDeletedManifests(BackupManifest manifest) {
+        long knownSequence = Math.max(newest.getSequence(), peers.getProgress().getSequence());
+        if (manifest.getSequence() >= knownSequence) {
+            return;
+        }
+        String problem = "restore points are missing from " + bucket.url() + ": the newest has sequence="
+                + manifest.getSequence() + ", but had " + knownSequence;
+        if (bucket.url().getScheme().equals("file")) {
+            newest = BackupManifest.getDefaultInstance();
+            throw Tasks.createRejection(problem + ". Mount the directory on node "
+                    + context.getNode().environment().getAddress() + ". If it is lost, set backup.url to another one");
+        }
+        LOGGER.warn("{}", problem);
     }
 
     /** Notes when the cluster has learned of a successor, and which round first starts after all of its leases have ended. */
@@ -235,8 +252,10 @@ public final class BackupCoordinator {
     }
 
     private void recordFailure(String newFailure) {
-        remainingStartRoundCount = foreign || newFailure.isEmpty() ? 0 : Math.max(0, remainingStartRoundCount - 1);
-        if (remainingStartRoundCount > 0) {
+        starting &= !foreign
+                && !newFailure.isEmpty()
+                && context.getClock().getMonotonicMillis() < firstRoundMillis + MAX_START_MILLIS;
+        if (starting) {
             return;
         }
         if (failure.isEmpty() && !newFailure.isEmpty()) {
@@ -246,6 +265,7 @@ public final class BackupCoordinator {
             LOGGER.info("the backup works again");
         }
         failure = newFailure;
+        peers.updateProgress(progress -> progress.setFailure(newFailure));
     }
 
     private void closeSession() {

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.ClockHistory;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
@@ -45,6 +46,8 @@ import java.util.stream.Stream;
 final class BackupSession {
     /** How long a round waits for its exports before it writes the manifest without the late ones. */
     private static final Duration MAX_EXPORT_WAIT = Duration.ofSeconds(4);
+    /** With one interval, the time between the manifests of two coordinators that counts as elapsed. */
+    private static final Duration MAX_ELECTION_TIME = Duration.ofSeconds(30);
 
     private final BackupContext context;
     private final Bucket bucket;
@@ -59,7 +62,13 @@ final class BackupSession {
 
     private final Map<Long, String> failuresByPartitionId = new TreeMap<>();
     private final Retention retention;
+    /** The monotonic time of each offer of the next manifest, by its {@code time_millis}. */
+    private final Map<Long, Long> offerMillisByTime = new HashMap<>();
+
     private BackupManifest newest;
+    /** The monotonic time at which this session created {@link #newest}, or first read it. */
+    private long newestMonotonicMillis;
+
     private long damageMillis;
     private final Map<Class<?>, WrittenList> writtenListsByType = new HashMap<>();
 
@@ -73,6 +82,7 @@ final class BackupSession {
         this.newest = newest;
         tasks = bucket.tasks();
         writerId = tasks.generateId();
+        newestMonotonicMillis = context.getClock().getMonotonicMillis();
         retention = new Retention(bucket, context.getSettings().retention(), context.getClock());
         adoptChains(newest.getPartitionsList(), partitions);
         adoptChains(newest.getVectorsList(), vectors);
@@ -83,8 +93,11 @@ final class BackupSession {
         boolean continues = currentTimeline.equals(timeline)
                 && (manifest.equals(newest)
                         || (manifest.getWriterId() == writerId && manifest.getSequence() > newest.getSequence()));
-        if (continues) {
+        if (continues && !manifest.equals(newest)) {
             newest = manifest;
+            newestMonotonicMillis = offerMillisByTime.getOrDefault(
+                    manifest.getTimeMillis(), context.getClock().getMonotonicMillis());
+            offerMillisByTime.clear();
         }
         return continues;
     }
@@ -124,8 +137,8 @@ final class BackupSession {
 
     /** Runs the exports of one round, and offers the next manifest if every key has a chain. */
     CompletableFuture<Optional<Offer>> runRound(long roundNumber, HandOver handOver) {
-        retention.startPassIfDue(newest);
-        long startMillis = context.getClock().getWallClockMillis();
+        retention.startPassIfDue(newest, context.getClock().getMonotonicMillis() - newestMonotonicMillis);
+        long startMillis = context.getPeers().getWallClockMillis();
         List<PartitionRoute> routes = context.getNode().router().listRoutes();
         removeObsoleteStreams(routes);
         CompletableFuture<?> exports = Futures.collectResults(routes.stream()
@@ -220,8 +233,7 @@ final class BackupSession {
                 .flatMap(route -> Stream.ofNullable(route.getDescriptor()))
                 .forEach(partition -> embedders.add(ShardTables.getEmbedder(partition)));
         return Futures.collectResults(embedders.stream()
-                .map(embedder ->
-                        context.callController(tasks, ControlMethods.RESOLVE_MODEL, context.getModel(embedder)))
+                .map(embedder -> context.getModels().resolveModel(tasks, embedder))
                 .toList());
     }
 
@@ -256,8 +268,6 @@ final class BackupSession {
         BackupManifest.Builder manifest = lists.setSequence(newest.getSequence() + 1)
                 .setWriterId(writerId)
                 .setTimeline(timeline)
-                .setTimeMillis(
-                        Math.max(newest.getTimeMillis() + 1, context.getClock().getWallClockMillis()))
                 .addAllPartitions(partitions.listChains())
                 .addAllVectors(vectors.listChains())
                 .setModel(models.getFirst())
@@ -270,6 +280,19 @@ final class BackupSession {
         if (partitions.getCompleteRoundNumber() >= handOver.lastRoundNumber()) {
             manifest.setSuccessorTimelineId(handOver.successorTimelineId());
         }
+        long nowMillis = context.getClock().getMonotonicMillis();
+        ClockHistory.setTime(
+                manifest,
+                newest,
+                context.getPeers().getWallClockMillis(),
+                nowMillis - newestMonotonicMillis,
+                newest.getWriterId() == writerId
+                        ? 0
+                        : context.getSettings()
+                                .interval()
+                                .plus(MAX_ELECTION_TIME)
+                                .toMillis());
+        offerMillisByTime.put(manifest.getTimeMillis(), nowMillis);
         BackupManifest oldest = newest.getSequence() == 0 ? manifest.build() : retention.getOldestRetained();
         if (oldest.getSequence() > manifest.getOldestSequence()) {
             manifest.setOldestSequence(oldest.getSequence()).setOldestTimeMillis(oldest.getTimeMillis());

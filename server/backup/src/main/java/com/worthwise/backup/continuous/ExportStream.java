@@ -2,6 +2,7 @@ package com.worthwise.backup.continuous;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.message.BackupJob;
@@ -26,6 +27,8 @@ final class ExportStream {
     /** A chain also gets a new base when its increments exceed the base by this much, which bounds the time of a restore. */
     private static final long MAX_EXCESS_INCREMENT_BYTES = 256 << 20;
 
+    private static final int LOOKUP_CONCURRENCY = 4;
+
     private final BackupContext context;
     private final Bucket bucket;
     private final Role role;
@@ -48,7 +51,8 @@ final class ExportStream {
      */
     record Round(long number, long sequence, long startMillis, long timelineId, long damageMillis) {
         boolean mayBeDamaged(ObjectChain chain) {
-            return chain.getBaseMillis() < damageMillis;
+            // A base with a future time is from before a step of the clock.
+            return chain.getBaseMillis() < damageMillis || (damageMillis > 0 && chain.getBaseMillis() > startMillis);
         }
     }
 
@@ -166,7 +170,24 @@ final class ExportStream {
                                 .setTargetId(source.getReplicaId())
                                 .setExport(export),
                         _ -> {})
+                .thenCompose(status ->
+                        requireVisible(status.getChain(), export.getPrevious()).thenApply(_ -> status))
                 .whenComplete((_, failure) -> sourceIndex = failure == null ? sourceIndex : usedIndex + 1);
+    }
+
+    /** At another node, the URL can name another directory or server. So no manifest has an object that this node has not seen. */
+    private CompletableFuture<Boolean> requireVisible(ObjectChain chain, ObjectChain previous) {
+        return Chains.listDataObjects(
+                        bucket,
+                        chain.getObjectsList(),
+                        object -> !previous.getObjectsList().contains(object))
+                .thenCompose(objects -> bucket.tasks().runForEach(objects, LOOKUP_CONCURRENCY, bucket::requireObject))
+                .exceptionally(failure -> {
+                    throw Tasks.isRejection(failure)
+                            ? Tasks.createRejection("after its upload, " + Tasks.describeFailure(failure)
+                                    + " at the controller's leader. Check the mount or the S3 endpoint of both nodes")
+                            : RpcException.fromFailure(failure);
+                });
     }
 
     /** A change of the leader is no failure, because the next round asks the new one. */

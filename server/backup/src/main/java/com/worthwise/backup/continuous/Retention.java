@@ -2,6 +2,7 @@ package com.worthwise.backup.continuous;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.ClockHistory;
 import com.worthwise.backup.bucket.ObjectNames;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.task.Tasks;
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * Expires restore points in two steps. A pass finds the last manifest that is older than the retention period, and the next
  * manifest names that one as the oldest. The pass after that deletes the earlier manifests, and each data object that the
  * oldest manifest lacks and whose sequence is below its {@code min_pending_sequence}. That includes the uploads of failed exports.
+ *
+ * <p>An age counts only monotonic time during which a coordinator ran, so no wall clock can expire a restore point.
  */
 final class Retention {
     private static final int PASSES_PER_RETENTION = 50;
@@ -48,7 +51,8 @@ final class Retention {
         return failure;
     }
 
-    void startPassIfDue(BackupManifest newest) {
+    /** {@code elapsedMillis} is the monotonic time since {@code newest}. */
+    void startPassIfDue(BackupManifest newest, long elapsedMillis) {
         boolean sweepDue = newest.getOldestSequence() > sweptSequence;
         if (running
                 || newest.getSequence() == 0
@@ -57,7 +61,7 @@ final class Retention {
         }
         running = true;
         // The search comes first, so that an oldest manifest whose damage fails the sweep expires in its turn.
-        findOldestRetained(newest)
+        findOldestRetained(newest, retention.toMillis() - elapsedMillis)
                 .thenCompose(_ -> sweepDue
                         ? deleteExpiredObjects(newest.getOldestSequence())
                         : CompletableFuture.completedFuture(true))
@@ -74,13 +78,21 @@ final class Retention {
                 });
     }
 
-    private CompletableFuture<?> findOldestRetained(BackupManifest newest) {
-        long expiryMillis = clock.getWallClockMillis() - retention.toMillis();
-        if (clock.getMonotonicMillis() < nextPassMillis || expiryMillis < newest.getOldestTimeMillis()) {
+    /** {@code minAgeMillis} is the age of an expired manifest at the time of {@code newest}. */
+    private CompletableFuture<?> findOldestRetained(BackupManifest newest, long minAgeMillis) {
+        ClockHistory history = new ClockHistory(newest);
+        if (clock.getMonotonicMillis() < nextPassMillis
+                || history.getAgeMillis(newest.getOldestSequence(), newest.getOldestTimeMillis()) < minAgeMillis) {
             return CompletableFuture.completedFuture(true);
         }
         nextPassMillis = clock.getMonotonicMillis() + retention.toMillis() / PASSES_PER_RETENTION;
-        return RestorePoints.findAtTime(bucket, newest, expiryMillis).thenAccept(manifest -> oldestRetained = manifest);
+        return RestorePoints.findLast(
+                        bucket,
+                        newest.getOldestSequence(),
+                        newest.getSequence(),
+                        manifest ->
+                                history.getAgeMillis(manifest.getSequence(), manifest.getTimeMillis()) >= minAgeMillis)
+                .thenAccept(manifest -> oldestRetained = manifest);
     }
 
     private CompletableFuture<Boolean> deleteExpiredObjects(long oldestSequence) {

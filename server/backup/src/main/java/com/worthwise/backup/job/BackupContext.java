@@ -3,12 +3,9 @@ package com.worthwise.backup.job;
 import com.google.protobuf.MessageLite;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Tasks;
-import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
-import com.worthwise.protocol.message.BackupManifest;
-import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.routing.ReplicaGroupClient;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.BackgroundBudget;
@@ -21,7 +18,6 @@ import io.micrometer.core.instrument.Counter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,18 +38,19 @@ public final class BackupContext {
 
     private final NodeContext node;
     private final BackupSettings settings;
-    private final List<ModelRecord> models;
+    private final BackupModels models;
+    private final BackupPeers peers;
     private final Function<URI, ObjectStore> storeFactory;
     private final Map<URI, ObjectStore> storesByUrl = new HashMap<>();
     private final Counter uploadedBytes;
     private @Nullable Executor executor;
 
-    /** {@code models} describes the node's embedder settings. */
-    public BackupContext(NodeContext node, List<ModelRecord> models, Function<URI, ObjectStore> storeFactory) {
+    public BackupContext(NodeContext node, BackupModels models, Function<URI, ObjectStore> storeFactory) {
         this.node = node;
         this.models = models;
         this.storeFactory = storeFactory;
         settings = BackupSettings.readSettings(node.environment().getSettings());
+        peers = new BackupPeers(node.environment(), settings.url());
         uploadedBytes = Counter.builder("worthwise.backup.uploaded")
                 .baseUnit("bytes")
                 .description("Bytes that this node has written to the backup")
@@ -68,32 +65,12 @@ public final class BackupContext {
         return settings;
     }
 
-    /** Returns the node's settings of {@code embedder}, or a record with only that name if it has none. */
-    public ModelRecord getModel(String embedder) {
-        return findModel(models, embedder);
+    public BackupModels getModels() {
+        return models;
     }
 
-    /** Returns the record of {@code embedder} in {@code manifest}. */
-    public static ModelRecord getSavedModel(BackupManifest manifest, String embedder) {
-        return embedder.isEmpty() ? manifest.getModel() : findModel(manifest.getNamedModelsList(), embedder);
-    }
-
-    /** Throws REJECTED unless {@code embedder} is the same model in {@code manifest} and on this node. */
-    public void requireSameModel(BackupManifest manifest, String embedder) {
-        String saved = EmbedderNames.describeIdentity(getSavedModel(manifest, embedder));
-        ModelRecord model = getModel(embedder);
-        String configured = model.getDimensions() == 0 ? "no such embedder" : EmbedderNames.describeIdentity(model);
-        if (!saved.equals(configured)) {
-            throw Tasks.createRejection("the backup has vectors of " + saved + ", but this cluster has " + configured
-                    + ". Change those settings, or embed every chunk again with --skip-vectors");
-        }
-    }
-
-    private static ModelRecord findModel(List<ModelRecord> models, String embedder) {
-        return models.stream()
-                .filter(model -> model.getEmbedder().equals(embedder))
-                .findFirst()
-                .orElseGet(() -> ModelRecord.newBuilder().setEmbedder(embedder).build());
+    public BackupPeers getPeers() {
+        return peers;
     }
 
     public BackgroundBudget getBackgroundBudget() {

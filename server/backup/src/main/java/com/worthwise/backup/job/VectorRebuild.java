@@ -2,6 +2,7 @@ package com.worthwise.backup.job;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.task.Permits;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.KeyRanges;
@@ -11,11 +12,7 @@ import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.runtime.Futures;
-import com.worthwise.runtime.rpc.RpcException;
-import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,35 +27,28 @@ public record VectorRebuild(BackupContext context, Bucket bucket, Permits permit
     public CompletableFuture<Boolean> loadVectors(BackupReplica replica, ShardDescriptor shard) {
         KeyRange range = shard.getRange();
         Tasks tasks = bucket.tasks();
-        return tasks.<BackupManifest>runStep(() -> Futures.failAfterTimeout(
-                        bucket.readNewestManifest(),
-                        context.getNode().environment().getTimer(),
-                        MANIFEST_TIMEOUT,
-                        () -> new RpcException(
-                                RpcStatus.TIMEOUT,
-                                bucket.url() + " did not respond within " + MANIFEST_TIMEOUT.toSeconds() + " s")))
-                .thenCompose(manifest -> tasks.runForEach(
-                        Chains.selectRange(
-                                Timelines.areRelated(
-                                                manifest.getTimeline(),
-                                                context.getNode().timeline().getBucketTimeline())
-                                        ? Chains.selectEmbedder(manifest.getVectorsList(), shard.getEmbedder())
-                                        : List.of(),
-                                range),
+        return tasks.runWithTimeout(bucket.url().toString(), MANIFEST_TIMEOUT, bucket::readNewestManifest)
+                .thenCompose(manifest -> Timelines.areRelated(
+                                manifest.getTimeline(),
+                                context.getNode().timeline().getBucketTimeline())
+                        ? RestorePoints.resolvePoint(bucket, manifest)
+                        : CompletableFuture.completedFuture(BackupManifest.getDefaultInstance()))
+                .thenCompose(point -> context.getModels()
+                        .selectUsableChains(
+                                tasks, point, Chains.selectRange(point.getVectorsList(), range), shard.getEmbedder()))
+                .thenCompose(chains -> tasks.runForEach(
+                        chains,
                         1,
-                        chain -> {
-                            context.requireSameModel(manifest, shard.getEmbedder());
-                            return permits.runWithPermit(
-                                    tasks,
-                                    () -> ReadJobs.loadChain(
-                                                    bucket,
-                                                    BackupJob.Load.newBuilder()
-                                                            .setChain(chain)
-                                                            .build(),
-                                                    replica,
-                                                    _ -> {})
-                                            .thenApply(_ -> true));
-                        }))
+                        chain -> permits.runWithPermit(
+                                tasks,
+                                () -> ReadJobs.loadChain(
+                                                bucket,
+                                                BackupJob.Load.newBuilder()
+                                                        .setChain(chain)
+                                                        .build(),
+                                                replica,
+                                                _ -> {})
+                                        .thenApply(_ -> true))))
                 .exceptionally(failure -> {
                     LOGGER.warn(
                             "a rebuilt replica embeds its chunks again: range={} cause={}",

@@ -3,6 +3,7 @@ package com.worthwise.backup.operation;
 import com.google.protobuf.Empty;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.continuous.BackupCoordinator;
+import com.worthwise.backup.continuous.BackupReports;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.backup.task.Tasks;
@@ -16,6 +17,7 @@ import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,7 +44,10 @@ public final class BackupOperations {
     private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
     /** {@code stored} completes once a change of leader can no longer lose the operation. */
-    private record RunningOperation(OperationStatus.Builder status, CompletableFuture<?> stored) {
+    private record RunningOperation(
+            OperationStatus.Builder status,
+            CompletableFuture<?> stored,
+            @Nullable StoredRestore restore) {
         CompletableFuture<OperationStatus> getStatusOnceStored() {
             return stored.thenApply(_ -> status.build());
         }
@@ -67,7 +72,9 @@ public final class BackupOperations {
 
     /** Thread-safe. */
     public BackupReport createReport() {
-        return coordinator == null ? BackupReport.getDefaultInstance() : coordinator.createReport();
+        return coordinator == null
+                ? BackupReports.describeUnconfiguredLeader(context.getPeers())
+                : coordinator.createReport();
     }
 
     public boolean ownsBackup() {
@@ -98,6 +105,9 @@ public final class BackupOperations {
                         records.getRestoresList().stream()
                                 .filter(record -> !statusesById.containsKey(
                                         record.getStatus().getOperationId()))
+                                // A cancellation must find the restore that it stops.
+                                .sorted(Comparator.comparing(
+                                        record -> record.getRequest().getCancel()))
                                 .forEach(record -> startRestore(record, true));
                         return true;
                     });
@@ -130,7 +140,7 @@ public final class BackupOperations {
                             false)
                     .getStatusOnceStored();
         }
-        RunningOperation operation = new RunningOperation(status, CompletableFuture.completedFuture(true));
+        RunningOperation operation = new RunningOperation(status, CompletableFuture.completedFuture(true), null);
         trackOperation(key, operation, describeOutcome(status, runOperation(request, status)));
         return operation.getStatusOnceStored();
     }
@@ -147,15 +157,31 @@ public final class BackupOperations {
         StoredRestore restore = new StoredRestore(new RestoreCluster(context, tasks, status), record);
         CompletableFuture<OperationStatus> saved =
                 stored ? CompletableFuture.completedFuture(record.getStatus()) : restore.saveStatus(record.getStatus());
-        RunningOperation operation = new RunningOperation(status, saved);
+        RunningOperation operation = new RunningOperation(status, saved, restore);
         trackOperation(
                 key.build(),
                 operation,
                 saved.thenCompose(current -> current.getState() != OperationStatus.State.RUNNING
                         ? CompletableFuture.completedFuture(current)
-                        : describeOutcome(status, restore.runRestore(this::openBucket))
+                        : describeOutcome(
+                                        status,
+                                        restore.runRestore(this::openBucket, () -> stopRestore(record.getRequest())))
                                 .thenCompose(restore::saveStatus)));
         return operation;
+    }
+
+    /** Completes with true once the controller has stored that the restore of {@code cancellation} has ended before its fence. */
+    private CompletableFuture<Boolean> stopRestore(BackupOperationRequest.Restore cancellation) {
+        for (Map.Entry<BackupOperationRequest, RunningOperation> entry : runningByRequest.entrySet()) {
+            BackupOperationRequest key = entry.getKey();
+            StoredRestore restore = entry.getValue().restore();
+            if (restore != null
+                    && !key.getRestore().getCancel()
+                    && key.getRestore().getTargetWorkspaceKey().equals(cancellation.getTargetWorkspaceKey())) {
+                return restore.stopBeforeFence();
+            }
+        }
+        return CompletableFuture.completedFuture(false);
     }
 
     private static CompletableFuture<OperationStatus> describeOutcome(
@@ -192,7 +218,7 @@ public final class BackupOperations {
         if (restore.getCancel()) {
             return;
         }
-        URI url = openBucket(restore.getUrl()).url();
+        URI url = openBucket(restore.getUrl(), tasks).url();
         if (restore.getTakeOver() && !context.getSettings().url().equals(Optional.of(url))) {
             throw Tasks.createRejection("to take the backup over, this cluster needs the setting backup.url=" + url);
         }
@@ -222,31 +248,33 @@ public final class BackupOperations {
             case FLUSH -> {
                 status.setKind("backup_flush").setDetail("waiting for the next restore point");
                 yield Optional.ofNullable(coordinator)
-                        .orElseThrow(BackupOperations::createDisabledError)
+                        .orElseThrow(this::createDisabledError)
                         .flushBackup();
             }
             case VERIFIED_URL ->
                 new BackupVerification(
                                 new RestoreCluster(context, tasks, status.setKind("backup_verification")),
-                                openBucket(request.getVerifiedUrl()))
+                                openBucket(request.getVerifiedUrl(), tasks))
                         .verifyBackup(coordinator);
             case RESTORE, KIND_NOT_SET -> throw Tasks.createRejection("the request names no kind of operation");
         };
     }
 
-    private Bucket openBucket(String url) {
+    private Bucket openBucket(String url, Tasks scope) {
         try {
             return context.openBucket(
                     url.isEmpty()
-                            ? context.getSettings().url().orElseThrow(BackupOperations::createDisabledError)
+                            ? context.getSettings().url().orElseThrow(this::createDisabledError)
                             : BackupSettings.parseUrl(url),
-                    tasks);
+                    scope);
         } catch (IllegalArgumentException e) {
             throw Tasks.createRejection(String.valueOf(e.getMessage()));
         }
     }
 
-    private static RpcException createDisabledError() {
-        return Tasks.createRejection("the cluster has no backup, because backup.url is not set");
+    private RpcException createDisabledError() {
+        String disagreement = context.getPeers().describeDisagreement();
+        return Tasks.createRejection(
+                disagreement.isEmpty() ? "the cluster has no backup, because backup.url is not set" : disagreement);
     }
 }

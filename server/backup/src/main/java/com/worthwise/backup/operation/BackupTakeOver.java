@@ -1,6 +1,7 @@
 package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
+import com.worthwise.backup.bucket.ClockHistory;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.backup.witness.WitnessMonitor;
@@ -60,7 +61,8 @@ final class BackupTakeOver {
         });
     }
 
-    CompletableFuture<Boolean> takeOverBackup() {
+    /** {@code restoredSequence} is that of the cluster's restore point if that discards later ones, and otherwise 0. */
+    CompletableFuture<Boolean> takeOverBackup(long restoredSequence) {
         return cluster.tasks()
                 .repeatStep(() -> RestorePoints.requireNewest(bucket).thenCompose(newest -> {
                     Timeline timeline = node.timeline().getBucketTimeline();
@@ -68,18 +70,25 @@ final class BackupTakeOver {
                         return CompletableFuture.completedFuture(false);
                     }
                     CompletableFuture<?> step = Timelines.supersedes(timeline, newest.getTimeline())
-                            ? bucket.offerManifest(newest.toBuilder()
-                                    .setSequence(newest.getSequence() + 1)
-                                    .setWriterId(cluster.tasks().generateId())
-                                    .setTimeline(timeline)
-                                    .clearSuccessorTimelineId()
-                                    .setTimeMillis(Math.max(
-                                            newest.getTimeMillis() + 1,
-                                            cluster.context().getClock().getWallClockMillis()))
-                                    .build())
+                            ? bucket.offerManifest(repeatManifest(newest, timeline, restoredSequence))
                             : bucket.readNewestWitness().thenCompose(witness -> startTimeline(witness, newest));
                     return step.thenApply(_ -> true);
                 }));
+    }
+
+    /** It has the chains of {@code newest} in any case, because retention deletes the objects that a manifest has dropped. */
+    private BackupManifest repeatManifest(BackupManifest newest, Timeline timeline, long restoredSequence) {
+        BackupManifest.Builder manifest = newest.toBuilder()
+                .setSequence(newest.getSequence() + 1)
+                .setWriterId(cluster.tasks().generateId())
+                .setTimeline(timeline)
+                .clearSuccessorTimelineId();
+        if (restoredSequence != 0) {
+            manifest.setRestoredSequence(restoredSequence);
+        }
+        return ClockHistory.setTime(
+                        manifest, newest, cluster.context().getPeers().getWallClockMillis(), 0, 0)
+                .build();
     }
 
     /** Returns true until the claim is the newest record. */

@@ -2,6 +2,7 @@ package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.ObjectNames;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.continuous.BackupCoordinator;
 import com.worthwise.backup.job.ReadJobs;
@@ -38,6 +39,7 @@ final class BackupVerification {
     private Set<ObjectReference> visitedObjects = new HashSet<>();
 
     private long nextSequence;
+    private long endSequence;
     private long manifestCount;
     private long objectCount;
     private long byteCount;
@@ -62,12 +64,13 @@ final class BackupVerification {
                 .thenCompose(newest -> {
                     nextSequence = newest.getOldestSequence();
                     LongConsumer progress = phase.addPart(newest.getSequence() - newest.getOldestSequence() + 1);
+                    endSequence = newest.getSequence();
                     return cluster.tasks()
                             .repeatStep(() -> verifyBatch(
-                                            Math.min(newest.getSequence(), nextSequence + MANIFEST_BATCH_COUNT - 1))
+                                            Math.min(endSequence, nextSequence + MANIFEST_BATCH_COUNT - 1))
                                     .thenApply(_ -> {
                                         progress.accept(nextSequence - newest.getOldestSequence());
-                                        return nextSequence <= newest.getSequence();
+                                        return nextSequence <= endSequence;
                                     }));
                 })
                 .thenCompose(_ ->
@@ -147,14 +150,11 @@ final class BackupVerification {
                                 read.thenCompose(manifest -> collectNewObjects(manifest, objects, found)), found::add))
                 .thenCompose(_ -> checkInParallel(objects, found, _ -> {}))
                 .thenCompose(_ -> found.isEmpty()
-                        ? CompletableFuture.completedFuture(0L)
-                        : bucket.readNewestManifest().thenApply(BackupManifest::getOldestSequence))
-                .thenAccept(oldestSequence -> {
-                    if (oldestSequence > nextSequence) {
-                        // Retention has overtaken this batch, so its objects may be missing by right.
-                        nextSequence = oldestSequence;
-                        visitedObjects.clear();
-                        return;
+                        ? CompletableFuture.completedFuture(BackupManifest.getDefaultInstance())
+                        : bucket.readNewestManifest())
+                .thenCompose(newest -> {
+                    if (newest.getOldestSequence() > nextSequence) {
+                        return skipExpiredBatch(newest, found);
                     }
                     nextSequence = lastSequence + 1;
                     manifestCount += reads.size();
@@ -164,6 +164,29 @@ final class BackupVerification {
                             .sum();
                     damageMillis = found.isEmpty() ? damageMillis : lastManifestMillis;
                     recordProblems(found);
+                    return CompletableFuture.completedFuture(true);
+                });
+    }
+
+    /**
+     * Retention has overtaken the batch, so its objects may be missing by right, unless {@code newest} still has them. The
+     * verification continues at the oldest retained manifest, even if that is newer than its start.
+     */
+    private CompletableFuture<Boolean> skipExpiredBatch(BackupManifest newest, List<String> found) {
+        nextSequence = newest.getOldestSequence();
+        visitedObjects.clear();
+        return Chains.listDataObjects(bucket, Chains.listRoots(newest), object -> {
+                    String path = bucket.store().getPath(ObjectNames.getDataName(object));
+                    List<String> current = found.stream()
+                            .filter(problem -> problem.contains(path))
+                            .toList();
+                    recordProblems(current);
+                    return current.isEmpty();
+                })
+                .thenApply(_ -> {
+                    damageMillis = problemCount == 0 ? damageMillis : newest.getTimeMillis();
+                    endSequence = problemCount == 0 ? Math.max(endSequence, nextSequence) : endSequence;
+                    return true;
                 });
     }
 

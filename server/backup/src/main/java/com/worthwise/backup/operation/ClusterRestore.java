@@ -6,12 +6,8 @@ import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.job.ReadJobs;
 import com.worthwise.backup.task.Tasks;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.ApiKey;
-import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.BackupOperationRequest;
@@ -19,20 +15,21 @@ import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
-import com.worthwise.protocol.message.WorkspaceLimitsList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Fills a cluster that was never written. Versions are valid only in their own partition, so it first splits the cluster's
- * partitions at every boundary of the backup's. Every partition then refuses requests until all of them are loaded.
+ * partitions at every boundary of the backup's. Every partition refuses requests until all of them are loaded.
+ *
+ * <p>The partitions record the phase. They are loading without a sequence while the objects are checked and the former cluster
+ * stops, loading with the sequence of the restore point afterwards, and finished once they and the controller have everything.
  */
 final class ClusterRestore {
     private final RestoreCluster cluster;
@@ -40,7 +37,11 @@ final class ClusterRestore {
     private final BackupOperationRequest.Restore request;
     private final BackupTakeOver takeOver;
     private final Set<String> revivedWorkspaceIds = new TreeSet<>();
+    /** The newest manifest with chains that this cluster has not written after its restore, and the restore point that it stands for. */
     private BackupManifest newest = BackupManifest.getDefaultInstance();
+
+    private BackupManifest newestPoint = BackupManifest.getDefaultInstance();
+    private boolean hasTakenOver;
     private BackupManifest point = BackupManifest.getDefaultInstance();
     private String revivalWarning = "";
     private boolean finishedEarlier;
@@ -56,14 +57,14 @@ final class ClusterRestore {
     CompletableFuture<String> restoreCluster() {
         cluster.startPhase("reading the manifest", 0, 0);
         return readState()
-                .thenCompose(partitions -> request.getTakeOver() && !takeOver.hasTakenOver(newest)
+                .thenCompose(partitions -> request.getTakeOver() && !hasTakenOver
                         ? stopFormerCluster(partitions).thenCompose(_ -> readStateAfterClaim())
                         : CompletableFuture.completedFuture(partitions))
                 .thenCompose(partitions -> {
                     finishedEarlier = partitions.stream().allMatch(ClusterRestore::isFinished);
                     // No partition finishes before all are loaded.
                     return partitions.stream().anyMatch(ClusterRestore::isFinished)
-                            ? takeOverIfRequested()
+                            ? continueFinishedCluster()
                             : loadCluster(partitions);
                 })
                 .thenCompose(_ -> createLoader()
@@ -76,6 +77,8 @@ final class ClusterRestore {
                         cluster.waitForStores(KeyRanges.ALL_KEYS, cluster.startPhase("building the stores", 0.6, 1)))
                 .thenCompose(_ -> VectorRestore.unloadVectors(cluster, bucket, KeyRanges.ALL_KEYS))
                 .thenCompose(_ -> findRevivedWorkspaces())
+                .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
+                .thenAccept(partitions -> partitions.forEach(createLoader()::requireLoaded))
                 .thenApply(_ -> (finishedEarlier
                                 ? "the cluster had already been restored to "
                                 : "restored the cluster to ")
@@ -93,10 +96,35 @@ final class ClusterRestore {
 
     /** Reads the newest manifest, selects the restore point, and returns the cluster's partitions. */
     private CompletableFuture<List<RestoreStepResponse>> readState() {
+        return cluster.listPartitions(KeyRanges.ALL_KEYS).thenCompose(partitions -> {
+            Optional<RestoreState> begun = partitions.stream()
+                    .map(RestoreStepResponse::getState)
+                    .filter(state -> state.getSequence() != 0)
+                    .findFirst();
+            return readNewest(begun)
+                    .thenCompose(_ -> selectPoint(partitions, begun))
+                    .thenApply(_ -> partitions);
+        });
+    }
+
+    private CompletableFuture<?> readNewest(Optional<RestoreState> begun) {
+        long ownTimelineId =
+                cluster.context().getNode().timeline().getBucketTimeline().getTimelineId();
+        Predicate<BackupManifest> hasFormerChains =
+                manifest -> manifest.getPartitions(0).getTimelineId() != ownTimelineId;
         return RestorePoints.requireNewest(bucket)
-                .thenAccept(manifest -> newest = manifest)
-                .thenCompose(_ -> cluster.listPartitions(KeyRanges.ALL_KEYS))
-                .thenCompose(partitions -> selectPoint(partitions).thenApply(_ -> partitions));
+                .thenCompose(manifest -> {
+                    hasTakenOver = takeOver.hasTakenOver(manifest);
+                    return begun.isEmpty() || hasFormerChains.test(manifest)
+                            ? CompletableFuture.completedFuture(manifest)
+                            : RestorePoints.findLast(
+                                    bucket, begun.get().getSequence(), manifest.getSequence(), hasFormerChains);
+                })
+                .thenCompose(manifest -> {
+                    newest = manifest;
+                    return RestorePoints.resolvePoint(bucket, manifest);
+                })
+                .thenAccept(manifest -> newestPoint = manifest);
     }
 
     private CompletableFuture<List<RestoreStepResponse>> readStateAfterClaim() {
@@ -109,12 +137,9 @@ final class ClusterRestore {
 
     /** The former cluster serves during the steps that can fail or take long without changing a document here. */
     private CompletableFuture<Boolean> stopFormerCluster(List<RestoreStepResponse> partitions) {
-        PartitionLoader loader = createLoader();
         CompletableFuture<?> prepared = partitions.stream().anyMatch(ClusterRestore::isFinished)
                 ? CompletableFuture.completedFuture(true)
-                : loader.checkObjects(request.getSkipVectors())
-                        .thenCompose(_ -> loader.splitPartitions(partitions))
-                        .thenCompose(_ -> switchEmbedders());
+                : preparePartitions(partitions).thenCompose(_ -> createLoader().checkObjects(request.getSkipVectors()));
         return prepared.exceptionally(failure -> {
                     throw Tasks.createRejection(Tasks.describeFailure(failure) + ". The backup was not taken over");
                 })
@@ -129,22 +154,22 @@ final class ClusterRestore {
     }
 
     /** Without a time, an interrupted restore continues from its own restore point, although the backup can have newer ones. */
-    private CompletableFuture<?> selectPoint(List<RestoreStepResponse> partitions) {
+    private CompletableFuture<?> selectPoint(List<RestoreStepResponse> partitions, Optional<RestoreState> begun) {
         if (partitions.stream()
                 .anyMatch(partition -> partition.getState().getSequence() == 0 && partition.getAppliedVersion() != 0)) {
             throw Tasks.createRejection(
                     "this cluster has been written. Restore into a new cluster, or restore one workspace with --workspace");
         }
-        Optional<RestoreState> begun = partitions.stream()
-                .map(RestoreStepResponse::getState)
-                .filter(state -> state.getSequence() != 0)
-                .findFirst();
         CompletableFuture<BackupManifest> selected = request.hasTimeMillis()
-                ? RestorePoints.findAtTime(bucket, newest, request.getTimeMillis())
+                ? RestorePoints.findAtTime(
+                        bucket,
+                        newest,
+                        request.getTimeMillis(),
+                        cluster.context().getPeers().getWallClockMillis())
                 : bucket.readManifest(Math.min(
                         newest.getSequence(),
-                        begun.map(RestoreState::getSequence).orElse(Long.MAX_VALUE)));
-        return selected.thenAccept(manifest -> {
+                        begun.map(RestoreState::getSequence).orElse(newestPoint.getSequence())));
+        return selected.thenCompose(manifest -> {
             point = manifest;
             if (begun.isPresent()
                     && (begun.get().getSequence() != point.getSequence()
@@ -161,9 +186,9 @@ final class ClusterRestore {
                         "the backup has later writes than this cluster's restore point. Restore into a new"
                                 + " cluster, or discard them with --at " + Instant.ofEpochMilli(point.getTimeMillis()));
             }
-            if (!request.getSkipVectors()) {
-                new ModelRestore(cluster, point).requireSameModels();
-            }
+            return request.getSkipVectors()
+                    ? CompletableFuture.completedFuture(true)
+                    : new ModelRestore(cluster, point).requireSameModels().thenApply(_ -> true);
         });
     }
 
@@ -171,18 +196,17 @@ final class ClusterRestore {
     private boolean takesOverOutdatedPoint() {
         return request.getTakeOver()
                 && !request.hasTimeMillis()
-                && !takeOver.hasTakenOver(newest)
+                && !hasTakenOver
                 && point.getPartitionsList().stream()
-                        .anyMatch(
-                                restored -> Chains.selectRange(newest.getPartitionsList(), restored.getRange()).stream()
+                        .anyMatch(restored ->
+                                Chains.selectRange(newestPoint.getPartitionsList(), restored.getRange()).stream()
                                         .anyMatch(later -> later.getVersion() != restored.getVersion()));
     }
 
     private CompletableFuture<Boolean> loadCluster(List<RestoreStepResponse> partitions) {
         PartitionLoader loader = createLoader();
-        return loader.splitPartitions(partitions)
-                .thenCompose(_ -> switchEmbedders())
-                .thenCompose(_ -> beginPartitions())
+        return preparePartitions(partitions)
+                .thenCompose(_ -> beginPartitions(loader.createStep(), point.getSequence()))
                 .thenCompose(_ -> takeOverIfRequested()
                         .thenCompose(_ -> restoreModel())
                         .thenCompose(_ -> {
@@ -193,8 +217,7 @@ final class ClusterRestore {
                                             ? CompletableFuture.completedFuture(true)
                                             : loader.loadVectors(phase));
                         })
-                        .thenCompose(_ -> restoreApiKeys())
-                        .thenCompose(_ -> restoreLimits())
+                        .thenCompose(_ -> restoreLists(false))
                         .exceptionally(failure -> {
                             throw Tasks.createRejection(
                                     Tasks.describeFailure(failure)
@@ -202,27 +225,50 @@ final class ClusterRestore {
                         }));
     }
 
+    /** The cluster of a drill gets the former cluster's later keys and limits, before its own lists replace those in the backup. */
+    private CompletableFuture<Boolean> continueFinishedCluster() {
+        return (hasTakenOver ? CompletableFuture.completedFuture(true) : restoreLists(true))
+                .thenCompose(_ -> takeOverIfRequested());
+    }
+
+    /**
+     * Makes the partitions refuse requests, and gives them the boundaries and the embedders of the restore point. A change of
+     * the embedder needs the feed, so the partitions serve until it has ended.
+     */
+    private CompletableFuture<?> preparePartitions(List<RestoreStepResponse> partitions) {
+        ModelRestore models = new ModelRestore(cluster, point);
+        boolean hasBegun =
+                partitions.stream().anyMatch(partition -> partition.getState().getSequence() != 0);
+        if (hasBegun) {
+            return createLoader().splitPartitions(partitions);
+        }
+        if (request.getSkipVectors() || !models.needsSwitch(partitions)) {
+            return beginPartitions(RestoreStep.newBuilder(), 0)
+                    .thenCompose(_ -> createLoader().splitPartitions(partitions));
+        }
+        return abortPartitions(RestoreStep.newBuilder())
+                .thenCompose(_ -> createLoader().splitPartitions(partitions))
+                .thenCompose(_ -> models.switchPartitions())
+                .thenCompose(_ -> beginPartitions(RestoreStep.newBuilder(), 0));
+    }
+
     /** If a client has written meanwhile, the partitions that have begun serve again. */
-    private CompletableFuture<?> beginPartitions() {
-        RestoreStep.Builder begin = createLoader().createStep().setBeginSequence(point.getSequence());
-        return cluster.applyStepToRange(KeyRanges.ALL_KEYS, begin)
+    private CompletableFuture<?> beginPartitions(RestoreStep.Builder step, long sequence) {
+        return cluster.applyStepToRange(KeyRanges.ALL_KEYS, step.clone().setBeginSequence(sequence))
                 .exceptionallyCompose(failure -> Tasks.isRejection(failure)
-                        ? cluster.applyStepToRange(
-                                        KeyRanges.ALL_KEYS,
-                                        createLoader().createStep().setAbort(true))
-                                .thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                        ? abortPartitions(step).thenCompose(_ -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<?> abortPartitions(RestoreStep.Builder step) {
+        return cluster.applyStepToRange(KeyRanges.ALL_KEYS, step.clone().setAbort(true));
     }
 
     /** The partitions refuse exports while they load, so the backup never gets a restore point of the empty cluster. */
     private CompletableFuture<Boolean> takeOverIfRequested() {
-        return request.getTakeOver() ? takeOver.takeOverBackup() : CompletableFuture.completedFuture(true);
-    }
-
-    private CompletableFuture<?> switchEmbedders() {
-        return request.getSkipVectors()
-                ? CompletableFuture.completedFuture(true)
-                : new ModelRestore(cluster, point).switchPartitions();
+        return request.getTakeOver()
+                ? takeOver.takeOverBackup(request.hasTimeMillis() ? point.getSequence() : 0)
+                : CompletableFuture.completedFuture(true);
     }
 
     private CompletableFuture<?> restoreModel() {
@@ -231,30 +277,9 @@ final class ClusterRestore {
                 : new ModelRestore(cluster, point).restoreRecords();
     }
 
-    private CompletableFuture<Boolean> restoreLimits() {
-        return !point.hasWorkspaceLimits()
-                ? CompletableFuture.completedFuture(true)
-                : bucket.readObject(point.getWorkspaceLimits(), WorkspaceLimitsList.parser())
-                        .thenCompose(list -> cluster.tasks()
-                                .runForEach(
-                                        list.getLimitsList(),
-                                        16,
-                                        limits -> cluster.callController(TenantMethods.PUT_LIMITS, limits)));
-    }
-
-    /** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
-    private CompletableFuture<Boolean> restoreApiKeys() {
-        Map<String, ApiKey> keysById = new TreeMap<>();
-        return bucket.readObject(point.getApiKeys(), ApiKeyList.parser())
-                .thenAccept(keys -> keys.getApiKeysList().forEach(key -> keysById.put(key.getKeyId(), key)))
-                .thenCompose(_ -> RestorePoints.requireNewest(bucket))
-                .thenCompose(manifest -> bucket.readObject(manifest.getApiKeys(), ApiKeyList.parser()))
-                .thenAccept(keys -> keys.getApiKeysList().stream()
-                        .filter(ApiKey::getRevoked)
-                        .forEach(key -> keysById.put(key.getKeyId(), key)))
-                .thenCompose(_ -> cluster.tasks()
-                        .runForEach(
-                                keysById.values(), 16, key -> cluster.callController(ControlMethods.PUT_API_KEY, key)));
+    private CompletableFuture<Boolean> restoreLists(boolean hasPointLists) {
+        BackupManifest source = request.getTakeOver() && !request.hasTimeMillis() ? newestPoint : point;
+        return new ControllerListRestore(cluster, bucket, point, source).restoreLists(hasPointLists);
     }
 
     /** The later objects can be the reason for an earlier restore point, so their damage only makes the list incomplete. */

@@ -1,7 +1,7 @@
 package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Chains;
-import com.worthwise.backup.job.BackupContext;
+import com.worthwise.backup.job.BackupModels;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.KeyRanges;
@@ -20,9 +20,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives the empty partitions of a new cluster the embedders that they have at the restore point {@code point}. */
 record ModelRestore(RestoreCluster cluster, BackupManifest point) {
-    /** Throws REJECTED unless the cluster's settings have each model of the restore point. */
-    void requireSameModels() {
-        listEmbedders().forEach(embedder -> cluster.context().requireSameModel(point, embedder));
+    /** Fails as REJECTED if a model of the restore point differs from the cluster's. */
+    CompletableFuture<?> requireSameModels() {
+        return cluster.tasks()
+                .runForEach(
+                        listEmbedders(),
+                        1,
+                        embedder -> cluster.context().getModels().compareModels(cluster.tasks(), point, embedder));
+    }
+
+    /** Returns true if one of {@code partitions} overlaps a partition of the restore point that has another embedder. */
+    boolean needsSwitch(List<RestoreStepResponse> partitions) {
+        return partitions.stream()
+                .map(RestoreStepResponse::getPartition)
+                .anyMatch(partition -> Chains.selectRange(point.getPartitionsList(), partition.getRange()).stream()
+                        .anyMatch(
+                                chain -> !selectEmbedder(chain.getRange()).equals(ShardTables.getEmbedder(partition))));
     }
 
     /** Reembeds the partitions that have another embedder. They must have the boundaries of the restore point. */
@@ -62,7 +75,7 @@ record ModelRestore(RestoreCluster cluster, BackupManifest point) {
                         listEmbedders(),
                         1,
                         embedder -> cluster.callController(
-                                ControlMethods.RESOLVE_MODEL, BackupContext.getSavedModel(point, embedder)));
+                                ControlMethods.RESOLVE_MODEL, BackupModels.getSavedModel(point, embedder)));
     }
 
     /** Returns a sentence for the result of the restore if its partitions have several embedders, and otherwise an empty string. */

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 /** The steps that fill the partitions of {@code range} from the restore point {@code point}. Each can be repeated. */
 record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest point, KeyRange range) {
     /** More versions than a partition can have assigned after its newest restore point. */
-    private static final long SKIPPED_VERSION_COUNT = 1L << 36;
+    static final long SKIPPED_VERSION_COUNT = 1L << 36;
 
     /** Reads every object that a load needs, and fails with the names of those that are missing or damaged. */
     CompletableFuture<?> checkObjects(boolean skipsVectors) {
@@ -62,17 +62,35 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
     }
 
     CompletableFuture<Boolean> loadVectors(Phase phase) {
-        return VectorRestore.loadVectors(cluster, bucket, point.getVectorsList(), range, ByteString.EMPTY, phase)
+        return VectorRestore.loadVectors(cluster, bucket, point, point.getVectorsList(), range, ByteString.EMPTY, phase)
                 .thenApply(_ -> true);
     }
 
     /** Makes the partitions serve, with versions above {@code minVersion} and far above {@code highestKnownVersion}. */
     CompletableFuture<?> finishPartitions(long highestKnownVersion, long minVersion) {
-        return cluster.applyStepToRange(
-                range,
-                createStep()
-                        .setFinishVersion(Math.max(minVersion, highestKnownVersion + SKIPPED_VERSION_COUNT))
-                        .addAllFences(listFences()));
+        return cluster.listPartitions(range).thenCompose(partitions -> {
+            partitions.stream()
+                    .filter(partition -> partition.getState().getLoading())
+                    .forEach(this::requireLoaded);
+            return cluster.applyStepToRange(
+                    range,
+                    createStep()
+                            .setFinishVersion(Math.max(minVersion, highestKnownVersion + SKIPPED_VERSION_COUNT))
+                            .addAllFences(listFences()));
+        });
+    }
+
+    /** Throws REJECTED unless {@code partition} has loaded its whole chain. A forced recovery can have undone that. */
+    void requireLoaded(RestoreStepResponse partition) {
+        RestoreState state = partition.getState();
+        long version = Chains.findHighestVersion(Chains.selectRange(
+                point.getPartitionsList(), partition.getPartition().getRange()));
+        if (state.getSequence() != point.getSequence() || state.getLoadedVersion() != version) {
+            throw Tasks.createRejection("partition " + partition.getPartition().getPartitionId()
+                    + " was recovered or replaced during the restore: it has sequence=" + state.getSequence()
+                    + " loadedVersion=" + state.getLoadedVersion() + ", expected " + point.getSequence() + " and "
+                    + version);
+        }
     }
 
     RestoreStep.Builder createStep() {

@@ -3,6 +3,7 @@ package com.worthwise.backup.operation;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.job.BackupPeers;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
@@ -82,26 +83,47 @@ final class PartitionRefill {
         Optional<RestoreState> begun =
                 states.stream().filter(state -> state.getSequence() != 0).findFirst();
         if (cluster.context().getSettings().url().isEmpty()) {
-            return cluster.applyStepToRange(
-                            range,
-                            RestoreStep.newBuilder()
-                                    .setRestoreId(begun.map(RestoreState::getRestoreId)
-                                            .orElse(0L))
-                                    .setFinishVersion(PartitionEpochs.getBaseVersion(recoveryCount)))
-                    .thenApply(_ -> subject + " serves WITHOUT ITS DOCUMENTS, because backup.url is not set");
+            return finishWithoutBackup(begun.map(RestoreState::getRestoreId).orElse(0L));
         }
         Bucket bucket = cluster.context()
                 .openBucket(cluster.context().getSettings().url().orElseThrow(), cluster.tasks());
-        return begun.map(state -> bucket.readManifest(state.getSequence()))
-                .orElseGet(() -> RestorePoints.requireNewest(bucket))
-                .thenCompose(point -> {
-                    requireOwnBackup(bucket, point);
-                    PartitionLoader loader = new PartitionLoader(cluster, bucket, point, range);
-                    CompletableFuture<?> prepared = states.size() < partitions.size()
-                            ? CompletableFuture.completedFuture(true)
-                            : loadPoint(loader, partitions, begun.isPresent());
-                    return prepared.thenCompose(_ -> finishPartitions(loader));
-                });
+        return RestorePoints.requireNewest(bucket).thenCompose(newest -> {
+            requireOwnBackup(bucket, newest);
+            return begun.map(state -> bucket.readManifest(state.getSequence()))
+                    .orElseGet(() -> RestorePoints.resolvePoint(bucket, newest))
+                    .thenCompose(point -> {
+                        PartitionLoader loader = new PartitionLoader(cluster, bucket, point, range);
+                        CompletableFuture<?> prepared = states.size() < partitions.size()
+                                ? CompletableFuture.completedFuture(true)
+                                : loadPoint(loader, partitions, begun.isPresent());
+                        return prepared.thenCompose(_ -> finishPartitions(loader, findHighestVersion(newest)));
+                    });
+        });
+    }
+
+    /** The leader's own settings do not decide, because it can be the only log node without {@code backup.url}. */
+    private CompletableFuture<String> finishWithoutBackup(long restoreId) {
+        return cluster.tasks()
+                .waitFor(BackupPeers.REPORT_LIFETIME)
+                .thenCompose(_ -> {
+                    String disagreement = cluster.context().getPeers().describeDisagreement();
+                    if (!disagreement.isEmpty()) {
+                        throw Tasks.createRejection(disagreement);
+                    }
+                    return cluster.applyStepToRange(
+                            range,
+                            RestoreStep.newBuilder()
+                                    .setRestoreId(restoreId)
+                                    .setFinishVersion(PartitionEpochs.getBaseVersion(recoveryCount)));
+                })
+                .thenApply(_ -> subject + " serves WITHOUT ITS DOCUMENTS, because backup.url is not set");
+    }
+
+    /** While {@code newest} has the chains of a former cluster, this one continues above the versions of all of them. */
+    private long findHighestVersion(BackupManifest newest) {
+        return newest.getPartitions(0).getTimelineId() == newest.getTimeline().getTimelineId()
+                ? Chains.findHighestVersion(Chains.selectRange(newest.getPartitionsList(), range))
+                : Chains.findHighestVersion(newest.getPartitionsList()) + PartitionLoader.SKIPPED_VERSION_COUNT;
     }
 
     private void requireOwnBackup(Bucket bucket, BackupManifest point) {
@@ -130,9 +152,7 @@ final class PartitionRefill {
                 });
     }
 
-    private CompletableFuture<String> finishPartitions(PartitionLoader loader) {
-        long highestVersion =
-                Chains.findHighestVersion(Chains.selectRange(loader.point().getPartitionsList(), range));
+    private CompletableFuture<String> finishPartitions(PartitionLoader loader, long highestVersion) {
         return loader.finishPartitions(highestVersion, PartitionEpochs.getBaseVersion(recoveryCount))
                 .thenCompose(_ -> cluster.waitForStores(range, cluster.startPhase("building the stores", 0.6, 1)))
                 .thenCompose(_ -> VectorRestore.unloadVectors(cluster, loader.bucket(), range))

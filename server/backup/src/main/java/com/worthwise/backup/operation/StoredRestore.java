@@ -6,20 +6,32 @@ import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
+import com.worthwise.runtime.rpc.RpcException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one restore from its record in the controller, and keeps that record current. */
 final class StoredRestore {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final String CANCELLED_DETAIL = "the restore was cancelled";
 
     private final RestoreCluster cluster;
     private final RestoreRecord.Builder record;
+    /** The scope of the restore's own steps. The record is still saved after its cancellation. */
+    private final Tasks steps;
+    /** Completes once a workspace has its fence, or the restore has ended. */
+    private final CompletableFuture<Boolean> fenced = new CompletableFuture<>();
+
+    private @Nullable WorkspaceRestore workspaceRestore;
+    private boolean stopped;
 
     StoredRestore(RestoreCluster cluster, RestoreRecord record) {
         this.cluster = cluster;
         this.record = record.toBuilder();
+        steps = cluster.tasks().createScope();
     }
 
     /** Returns the stored status, which differs from {@code status} if the restore has ended earlier. */
@@ -28,13 +40,46 @@ final class StoredRestore {
         return cluster.retryStep(this::saveRecord);
     }
 
-    /** Returns the operation's last detail. {@code bucketOpener} takes the URL of the request. */
-    CompletableFuture<String> runRestore(Function<String, Bucket> bucketOpener) {
+    /**
+     * Stops the restore of a workspace, and completes with true, unless it can have changed the workspace. The result is then
+     * false, once a cancellation can find its fence.
+     */
+    CompletableFuture<Boolean> stopBeforeFence() {
+        if (record.getFencedTimeMillis() != 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        if (workspaceRestore != null && workspaceRestore.hasRequestedFence()) {
+            return fenced.thenApply(_ -> false);
+        }
+        stopped = true;
+        steps.cancel();
+        // The next leader must not resume it.
+        return saveStatus(cluster.status()
+                        .clone()
+                        .setState(OperationStatus.State.FAILED)
+                        .setDetail(CANCELLED_DETAIL)
+                        .build())
+                .thenApply(_ -> true);
+    }
+
+    /**
+     * Returns the operation's last detail.
+     *
+     * @param bucketOpener takes the URL of the request
+     * @param restoreStopper for a cancellation: {@link #stopBeforeFence} of the restore that it cancels
+     */
+    CompletableFuture<String> runRestore(
+            BiFunction<String, Tasks, Bucket> bucketOpener, Supplier<CompletableFuture<Boolean>> restoreStopper) {
         Tasks tasks = cluster.tasks();
-        CompletableFuture<String> outcome = tasks.runStep(() -> startRestore(bucketOpener));
+        CompletableFuture<String> outcome = steps.<String>runStep(() -> startRestore(
+                        new RestoreCluster(cluster.context(), steps, cluster.status()), bucketOpener, restoreStopper))
+                .whenComplete((_, _) -> fenced.complete(true))
+                .exceptionally(failure -> {
+                    throw stopped ? Tasks.createRejection(CANCELLED_DETAIL) : RpcException.fromFailure(failure);
+                });
         tasks.repeatStep(() -> tasks.waitFor(PROGRESS_INTERVAL).thenCompose(_ -> {
             OperationStatus status = cluster.status().build();
-            if (outcome.isDone() || status.equals(record.getStatus())) {
+            if (outcome.isDone() || stopped || status.equals(record.getStatus())) {
                 return CompletableFuture.completedFuture(!outcome.isDone());
             }
             record.setStatus(status);
@@ -43,31 +88,39 @@ final class StoredRestore {
         return outcome;
     }
 
-    private CompletableFuture<String> startRestore(Function<String, Bucket> bucketOpener) {
+    private CompletableFuture<String> startRestore(
+            RestoreCluster scoped,
+            BiFunction<String, Tasks, Bucket> bucketOpener,
+            Supplier<CompletableFuture<Boolean>> restoreStopper) {
         if (record.hasLostPartition()) {
-            return new PartitionRefill(cluster, record.getLostPartition()).fillPartition();
+            return new PartitionRefill(scoped, record.getLostPartition()).fillPartition();
         }
         BackupOperationRequest.Restore request = record.getRequest();
         if (request.getCancel()) {
-            return WorkspaceRestore.cancelRestore(cluster, request.getTargetWorkspaceKey());
+            return restoreStopper
+                    .get()
+                    .thenCompose(hasStopped ->
+                            WorkspaceRestore.cancelRestore(scoped, request.getTargetWorkspaceKey(), hasStopped));
         }
-        Bucket bucket = bucketOpener.apply(request.getUrl());
+        Bucket bucket = bucketOpener.apply(request.getUrl(), steps);
         if (request.getWorkspaceKey().isEmpty()) {
-            return new ClusterRestore(cluster, bucket, request).restoreCluster();
+            return new ClusterRestore(scoped, bucket, request).restoreCluster();
         }
         if (record.getFencedTimeMillis() == 0) {
-            return new WorkspaceRestore(cluster, bucket, request, this::recordFence).restoreWorkspace();
+            workspaceRestore = new WorkspaceRestore(scoped, bucket, request, this::recordFence);
+            return workspaceRestore.restoreWorkspace();
         }
         // Without the overwrite, it continues only while the workspace has a fence.
         BackupOperationRequest.Restore resumed = request.toBuilder()
                 .setTimeMillis(record.getFencedTimeMillis())
                 .setOverwrite(false)
                 .build();
-        return new WorkspaceRestore(cluster, bucket, resumed, this::recordFence).resumeFencedRestore();
+        return new WorkspaceRestore(scoped, bucket, resumed, this::recordFence).resumeFencedRestore();
     }
 
     private CompletableFuture<?> recordFence(long pointTimeMillis) {
         record.setFencedTimeMillis(pointTimeMillis);
+        fenced.complete(true);
         return cluster.retryStep(this::saveRecord).thenAccept(stored -> {
             if (stored.getState() != OperationStatus.State.RUNNING) {
                 throw Tasks.createRejection("the restore has ended: " + stored.getDetail());

@@ -5,6 +5,7 @@ import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Replica;
@@ -13,6 +14,7 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +32,36 @@ final class VectorRestore {
     private VectorRestore() {}
 
     /**
-     * @param chains the vectors to load. A shard of another embedder embeds its chunks again
+     * @param chains the vectors of {@code point} to load. A shard that is not known to have their model embeds its chunks again
      * @param targetRange the keys that get them
      * @param targetWorkspaceKey the workspace of {@code targetRange}, or empty if the keys stay the same
      */
     static CompletableFuture<?> loadVectors(
+            RestoreCluster cluster,
+            Bucket bucket,
+            BackupManifest point,
+            List<ObjectChain> chains,
+            KeyRange targetRange,
+            ByteString targetWorkspaceKey,
+            Phase phase) {
+        List<ObjectChain> usableChains = new ArrayList<>();
+        return cluster.listShards(targetRange)
+                .thenCompose(shards -> cluster.tasks()
+                        .runForEach(
+                                shards.stream()
+                                        .filter(shard -> shard.getStore() == Role.VECTOR)
+                                        .map(ShardDescriptor::getEmbedder)
+                                        .distinct()
+                                        .toList(),
+                                1,
+                                embedder -> cluster.context()
+                                        .getModels()
+                                        .selectUsableChains(cluster.tasks(), point, chains, embedder)
+                                        .thenAccept(usableChains::addAll)))
+                .thenCompose(_ -> loadChains(cluster, bucket, usableChains, targetRange, targetWorkspaceKey, phase));
+    }
+
+    private static CompletableFuture<?> loadChains(
             RestoreCluster cluster,
             Bucket bucket,
             List<ObjectChain> chains,

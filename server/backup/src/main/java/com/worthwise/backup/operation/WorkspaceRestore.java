@@ -8,6 +8,7 @@ import com.worthwise.backup.job.FencedWrites;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.log.copy.RestoreSteps;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
@@ -30,7 +31,8 @@ import java.util.function.LongFunction;
 
 /**
  * Restores one workspace through the log, under new versions. It reads every object once before it changes anything. It then
- * fences the target, deletes and reopens it, writes the documents, and releases the fence.
+ * fences the target, deletes and reopens it, writes the documents, and releases the fence. A forced recovery of the partition
+ * meanwhile can have discarded any of that, so the restore then fails.
  */
 final class WorkspaceRestore {
     private final RestoreCluster cluster;
@@ -43,6 +45,10 @@ final class WorkspaceRestore {
 
     /** The deletion has a fence of its own, so that a delayed resend of it cannot apply after the documents. */
     private final long deletionId;
+
+    private boolean hasRequestedFence;
+    /** That of the partition when the workspace got its fence. */
+    private long recoveryCount;
 
     /** {@code fenceRecorder} durably stores the time of the restore point, once the workspace has its fence. */
     WorkspaceRestore(
@@ -60,24 +66,37 @@ final class WorkspaceRestore {
         restoreId = cluster.tasks().generateId();
     }
 
-    /** Deletes the workspace of an unfinished restore and releases it. A new fence first stops a restore that still runs. */
-    static CompletableFuture<String> cancelRestore(RestoreCluster cluster, ByteString workspaceKey) {
+    /**
+     * Deletes the workspace of an unfinished restore and releases it. A new fence first stops a restore that still runs.
+     *
+     * @param hasStoppedRestore true if a restore was stopped before its fence
+     */
+    static CompletableFuture<String> cancelRestore(
+            RestoreCluster cluster, ByteString workspaceKey, boolean hasStoppedRestore) {
         long restoreId = cluster.tasks().generateId();
         String subject = "workspace " + Keys.getWorkspaceId(workspaceKey);
-        return cluster.readPartition(workspaceKey)
-                .thenCompose(partition -> {
-                    if (!isFenced(partition, workspaceKey)) {
-                        throw Tasks.createRejection(subject + " has no unfinished restore");
-                    }
-                    return cluster.applyStep(
+        return cluster.readPartition(workspaceKey).thenCompose(partition -> {
+            if (!isFenced(partition, workspaceKey)) {
+                if (!hasStoppedRestore) {
+                    throw Tasks.createRejection(subject + " has no unfinished restore");
+                }
+                return CompletableFuture.completedFuture(
+                        "cancelled the restore of " + subject + ", which is unchanged");
+            }
+            return cluster.applyStep(
                             workspaceKey,
-                            RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true));
-                })
-                .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
-                .thenCompose(_ -> cluster.applyStep(
-                        workspaceKey,
-                        RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
-                .thenApply(_ -> "cancelled the restore of " + subject + ", which is now deleted");
+                            RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true))
+                    .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
+                    .thenCompose(_ -> cluster.applyStep(
+                            workspaceKey,
+                            RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
+                    .thenApply(_ -> "cancelled the restore of " + subject + ", which is now deleted");
+        });
+    }
+
+    /** Returns true once this restore can have changed the workspace. */
+    boolean hasRequestedFence() {
+        return hasRequestedFence;
     }
 
     /** Returns the operation's last detail. */
@@ -93,13 +112,16 @@ final class WorkspaceRestore {
                     return RestorePoints.requireNewest(bucket);
                 })
                 .thenCompose(newest -> RestorePoints.findAtTime(
-                        bucket, newest, request.hasTimeMillis() ? request.getTimeMillis() : Long.MAX_VALUE))
+                        bucket,
+                        newest,
+                        request.hasTimeMillis() ? request.getTimeMillis() : Long.MAX_VALUE,
+                        cluster.context().getPeers().getWallClockMillis()))
                 .thenCompose(this::restoreFromPoint);
     }
 
     /**
      * Continues a restore that has fenced the workspace under an earlier leader. It takes that fence first, so that the earlier
-     * leader cannot release it. Without a fence the restore has ended, and a repetition would undo the later writes.
+     * leader cannot release it. Without a fence the restore has ended or was lost, and a repetition would undo the later writes.
      */
     CompletableFuture<String> resumeFencedRestore() {
         return cluster.applyStep(
@@ -117,6 +139,11 @@ final class WorkspaceRestore {
 
     private CompletableFuture<String> describeEndedRestore() {
         return cluster.readPartition(targetKey).thenApply(partition -> {
+            if (getRecoveryCount(partition) != 0) {
+                throw Tasks.createRejection("the workspace has no fence, and a forced recovery of partition "
+                        + partition.getPartition().getPartitionId()
+                        + " can have discarded the restore. Check the workspace, or repeat the restore");
+            }
             if (partition.getWorkspace().getDeleted()) {
                 throw Tasks.createRejection("the restore was cancelled, or the workspace was deleted after it");
             }
@@ -135,30 +162,35 @@ final class WorkspaceRestore {
             throw Tasks.createRejection("the workspace was being restored at this restore point: choose another time");
         }
         return cluster.readPartition(targetKey)
-                .thenAccept(partition -> {
-                    String embedder = ShardTables.getEmbedder(partition.getPartition());
-                    if (!Chains.selectEmbedder(vectors, embedder).isEmpty()) {
-                        cluster.context().requireSameModel(point, embedder);
-                    }
-                })
+                .thenCompose(partition -> cluster.context()
+                        .getModels()
+                        .selectUsableChains(
+                                cluster.tasks(), point, vectors, ShardTables.getEmbedder(partition.getPartition())))
                 .thenCompose(_ -> replayChain(chain, 0, cluster.startPhase("checking the objects", 0, 0.2)))
                 .thenCompose(_ -> VectorRestore.loadVectors(
                         cluster,
                         bucket,
+                        point,
                         vectors,
                         targetRange,
                         targetKey,
                         cluster.startPhase("loading the vectors", 0.2, 0.4)))
-                .thenCompose(_ -> cluster.applyStep(
-                        targetKey,
-                        RestoreStep.newBuilder()
-                                .setRestoreId(deletionId)
-                                .setFenceWorkspace(true)
-                                .setOverwrite(request.getOverwrite())))
-                .thenCompose(fenced -> fenceRecorder
-                        .apply(point.getTimeMillis())
-                        .thenCompose(_ ->
-                                replaceDocuments(chain, fenced.getWorkspace().getLatestVersion() != 0)))
+                .thenCompose(_ -> {
+                    hasRequestedFence = true;
+                    return cluster.applyStep(
+                            targetKey,
+                            RestoreStep.newBuilder()
+                                    .setRestoreId(deletionId)
+                                    .setFenceWorkspace(true)
+                                    .setOverwrite(request.getOverwrite()));
+                })
+                .thenCompose(fenced -> {
+                    recoveryCount = getRecoveryCount(fenced);
+                    return fenceRecorder
+                            .apply(point.getTimeMillis())
+                            .thenCompose(_ -> replaceDocuments(
+                                    chain, fenced.getWorkspace().getLatestVersion() != 0));
+                })
                 .thenCompose(counts -> VectorRestore.unloadVectors(cluster, bucket, targetRange)
                         .thenApply(_ -> "restored workspace " + Keys.getWorkspaceId(targetKey) + " to "
                                 + Instant.ofEpochMilli(point.getTimeMillis())
@@ -185,10 +217,13 @@ final class WorkspaceRestore {
                 .thenCompose(_ -> replayChain(chain, restoreId, cluster.startPhase("writing the documents", 0.4, 0.9)))
                 .thenCompose(counts -> cluster.waitForStores(
                                 targetRange, cluster.startPhase("waiting for the stores", 0.9, 1))
+                        .thenCompose(_ -> cluster.readPartition(targetKey))
+                        .thenAccept(this::requireNoRecovery)
                         .thenCompose(_ -> cluster.applyStep(
                                 targetKey,
                                 RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
                         .thenApply(released -> {
+                            requireNoRecovery(released);
                             if (released.getWorkspace().getDeleted()) {
                                 throw Tasks.createRejection("the restore was cancelled");
                             }
@@ -210,6 +245,17 @@ final class WorkspaceRestore {
                                 .setRestoreId(fenceId)
                                 .setTargetWorkspaceKey(targetKey)),
                 phase.addPart(chain.getTotalBytes()));
+    }
+
+    private void requireNoRecovery(RestoreStepResponse partition) {
+        if (getRecoveryCount(partition) != recoveryCount) {
+            throw Tasks.createRejection("partition " + partition.getPartition().getPartitionId()
+                    + " was recovered with a loss of data during the restore, so repeat the restore");
+        }
+    }
+
+    private static long getRecoveryCount(RestoreStepResponse partition) {
+        return PartitionEpochs.getRecoveryCount(partition.getPartition().getEpoch());
     }
 
     private static boolean isFenced(RestoreStepResponse partition, ByteString workspaceKey) {

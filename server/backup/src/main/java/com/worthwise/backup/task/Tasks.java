@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scope of asynchronous steps. Call it on its loop, on which all of its futures complete too. After {@link #cancel}, every
@@ -26,9 +27,15 @@ public final class Tasks {
 
     private final EventLoop loop;
     private final RandomGenerator random;
+    private final @Nullable Tasks parent;
     private boolean cancelled;
 
     public Tasks(EventLoop loop, RandomGenerator random) {
+        this(loop, random, null);
+    }
+
+    private Tasks(EventLoop loop, RandomGenerator random, @Nullable Tasks parent) {
+        this.parent = parent;
         this.loop = loop;
         this.random = random;
     }
@@ -46,9 +53,9 @@ public final class Tasks {
         return String.valueOf(RpcException.fromFailure(failure).getMessage());
     }
 
-    /** Returns a scope on the same loop that is cancelled separately. */
+    /** Returns a scope on the same loop that is cancelled with this one, or separately. */
     public Tasks createScope() {
-        return new Tasks(loop, random);
+        return new Tasks(loop, random, this);
     }
 
     public void cancel() {
@@ -64,7 +71,7 @@ public final class Tasks {
     public <T> CompletableFuture<T> runStep(Supplier<? extends CompletableFuture<? extends T>> step) {
         CompletableFuture<? extends T> started;
         try {
-            started = cancelled
+            started = isCancelled()
                     ? CompletableFuture.<T>failedFuture(
                             new RpcException(RpcStatus.UNAVAILABLE, "the task was cancelled"))
                     : step.get();
@@ -78,13 +85,18 @@ public final class Tasks {
 
     /** Like {@link #runStep}, for a step on the loop of a replica, which discards its tasks when the replica closes. */
     public CompletableFuture<Boolean> runWithTimeout(Supplier<CompletableFuture<?>> step) {
+        return runWithTimeout("the replica", REPLICA_TIMEOUT, () -> step.get().thenApply(_ -> true));
+    }
+
+    /** Like {@link #runStep}, but fails as UNAVAILABLE after {@code timeout}, with a message that names {@code subject}. */
+    public <T> CompletableFuture<T> runWithTimeout(
+            String subject, Duration timeout, Supplier<CompletableFuture<T>> step) {
         return runStep(() -> Futures.failAfterTimeout(
-                step.get().thenApply(_ -> true),
+                step.get(),
                 loop,
-                REPLICA_TIMEOUT,
+                timeout,
                 () -> new RpcException(
-                        RpcStatus.UNAVAILABLE,
-                        "the replica did not respond within " + REPLICA_TIMEOUT.toSeconds() + " s")));
+                        RpcStatus.UNAVAILABLE, subject + " did not respond within " + timeout.toSeconds() + " s")));
     }
 
     /** Completes with true after {@code delay}. */
@@ -117,6 +129,10 @@ public final class Tasks {
     public <T> CompletableFuture<T> retryStep(
             int maxAttemptCount, Supplier<? extends CompletableFuture<? extends T>> step) {
         return runAttempt(1, maxAttemptCount, step);
+    }
+
+    private boolean isCancelled() {
+        return cancelled || (parent != null && parent.isCancelled());
     }
 
     private <T> CompletableFuture<T> runAttempt(

@@ -49,8 +49,7 @@ final class ModelVerifier {
         this.registry = registry;
         this.requests = requests;
         this.pool = pool;
-        int percent = settings.get(selectSetting(EmbedderSettings.MIN_MODEL_SIMILARITY_PERCENT));
-        minSimilarity = percent == 0 ? Double.NEGATIVE_INFINITY : percent / 100.0;
+        minSimilarity = readMinSimilarity(settings, registry.getEmbedder());
     }
 
     /** Returns the cause for which the endpoint must not be used, or null. */
@@ -108,12 +107,8 @@ final class ModelVerifier {
         if (vector.length != record.getReferenceVectorCount()) {
             return Objects.requireNonNull(findSettingMismatch());
         }
-        double similarity = 0;
-        for (int index = 0; index < vector.length; index++) {
-            similarity += (double) vector[index] * record.getReferenceVector(index);
-        }
-        double threshold =
-                isRenamed(record, response.model()) ? 1 - (1 - minSimilarity) * RENAMED_TOLERANCE_SHARE : minSimilarity;
+        double similarity = computeSimilarity(record, vector);
+        double threshold = computeThreshold(minSimilarity, record, response.model());
         String cause = null;
         if (similarity >= threshold) {
             verifiedName = response.model();
@@ -203,6 +198,24 @@ final class ModelVerifier {
             LOGGER.info("the embedder of {} has the model of the stored vectors again", pool);
         }
         mismatchLogged = cause != null;
+    }
+
+    static double readMinSimilarity(Settings settings, String embedder) {
+        int percent =
+                settings.get(EmbedderSettings.selectSetting(embedder, EmbedderSettings.MIN_MODEL_SIMILARITY_PERCENT));
+        return percent == 0 ? Double.NEGATIVE_INFINITY : percent / 100.0;
+    }
+
+    static double computeSimilarity(ModelRecord record, float[] referenceVector) {
+        double similarity = 0;
+        for (int index = 0; index < referenceVector.length; index++) {
+            similarity += (double) referenceVector[index] * record.getReferenceVector(index);
+        }
+        return similarity;
+    }
+
+    static double computeThreshold(double minSimilarity, ModelRecord record, String servedModel) {
+        return isRenamed(record, servedModel) ? 1 - (1 - minSimilarity) * RENAMED_TOLERANCE_SHARE : minSimilarity;
     }
 
     private static boolean isRenamed(ModelRecord record, String servedModel) {

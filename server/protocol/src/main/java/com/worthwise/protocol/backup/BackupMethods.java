@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.BackupOperationRequest;
+import com.worthwise.protocol.message.BackupPeerReport;
+import com.worthwise.protocol.message.BackupProgress;
 import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
@@ -51,6 +53,10 @@ public final class BackupMethods {
     /** The controller's leader, from its own node. */
     public static final RpcMethod<Empty, RestoreRecords> LIST_RUNNING_RESTORES =
             new RpcMethod<>(867, "list_running_restores", Empty.parser(), RestoreRecords.parser());
+
+    /** The node of the controller's leader, which returns its own progress. A node without this method only refuses it. */
+    public static final RpcMethod<BackupPeerReport, BackupProgress> REPORT_PEER =
+            new RpcMethod<>(868, "report_backup_peer", BackupPeerReport.parser(), BackupProgress.parser());
 
     private BackupMethods() {}
 }

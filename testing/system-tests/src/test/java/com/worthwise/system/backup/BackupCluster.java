@@ -7,10 +7,12 @@ import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -169,6 +171,75 @@ final class BackupCluster {
     /** Sets {@code backup.url} for the nodes that start from now on. */
     void changeBackupUrl(String url) {
         cluster.changeSetting(BackupSettings.BACKUP_URL, url);
+    }
+
+    String getControllerLeader() {
+        return requireSuccess("GET", "/v1/admin/cluster", null)
+                .required("controller_leader")
+                .asText();
+    }
+
+    void restartNode(String name) {
+        cluster.killNode(name);
+        cluster.waitFor(Duration.ofSeconds(3));
+        cluster.startNode(name);
+        cluster.waitFor(Duration.ofSeconds(5));
+    }
+
+    /** Makes {@code name} lead the controller: in the only majority that remains connected, no other voter has the last entry. */
+    void electControllerLeader(String name) {
+        for (int count = 0; count < 5 && !getControllerLeader().equals(name); count++) {
+            String leaderName = getControllerLeader();
+            List<String> voterNames = cluster.listNodes("log");
+            List<String> outdatedNames = voterNames.stream()
+                    .filter(other -> !other.equals(name) && !other.equals(leaderName))
+                    .limit(voterNames.size() / 2)
+                    .toList();
+            isolateNodes(outdatedNames);
+            requireSuccess("PUT", "/v1/admin/workspaces/election/limits", Map.of("max_chunks", count));
+            isolateNodes(voterNames.stream()
+                    .filter(other -> !other.equals(name) && !outdatedNames.contains(other))
+                    .toList());
+            cluster.waitFor(Duration.ofSeconds(4));
+            cluster.healPartitions();
+            cluster.waitFor(Duration.ofSeconds(4));
+        }
+        assertThat(getControllerLeader()).isEqualTo(name);
+    }
+
+    /** Cuts off only {@code names}. */
+    void isolateNodes(List<String> names) {
+        cluster.healPartitions();
+        for (String name : names) {
+            for (String other : listAllNodes()) {
+                if (!other.equals(name)) {
+                    cluster.blockLink(name, other);
+                    cluster.blockLink(other, name);
+                }
+            }
+        }
+    }
+
+    /** Loses the requests of the jobs that meet {@code condition}. */
+    void dropJobs(Predicate<BackupJob> condition) {
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof BackupJob job && condition.test(job))) {
+                deliver.accept(message.payload());
+            }
+        });
+    }
+
+    double sumGauge(String gaugeName) {
+        return cluster.listNodes("log").stream()
+                .flatMap(name -> cluster.findProcess(name).getMeterRegistry().find(gaugeName).gauges().stream())
+                .mapToDouble(Gauge::value)
+                .sum();
+    }
+
+    String readText(String workspaceId, String documentId) {
+        return requireSuccess("GET", "/v1/workspaces/" + workspaceId + "/documents/" + documentId, null)
+                .path("text")
+                .asText();
     }
 
     long countEmbeddedChunks() {

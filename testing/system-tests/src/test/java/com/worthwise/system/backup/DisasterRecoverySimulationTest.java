@@ -9,12 +9,14 @@ import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.KeyRange;
@@ -242,6 +244,73 @@ class DisasterRecoverySimulationTest {
         source.verifyStores();
     }
 
+    @Test
+    void writesThatATakeOverHasDiscardedNeverReturn() {
+        String time = source.getStatus().newestTime();
+        source.putDocument("notes", "page", Map.of("text", "discarded", "readers", List.of("*")));
+        source.flushBackup();
+        // No full copy ends, so the newest manifest stays that of the take-over.
+        BackupCluster target =
+                new BackupCluster(2, "all=5", bucket, "backup.url", URL, "log.initial_partition_count", "1");
+        target.dropJobs(BackupJob::hasExport);
+        target.restoreBackup(RestoreRequest.ofCluster(URL, time, true));
+        target.operator.waitUntilStable();
+
+        target.requireRestored(forceRecovery(target, destroyPartition(target)));
+
+        assertThat(target.listRecords("notes")).isEqualTo(expectedRecords);
+        BackupCluster third = new BackupCluster(3, "all=1", bucket);
+        third.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(third.listRecords("notes")).isEqualTo(expectedRecords);
+    }
+
+    @ParameterizedTest(name = "new leader {0}")
+    @ValueSource(booleans = {false, true})
+    void restoreOfAWorkspaceFailsIfItsPartitionIsReplaced(boolean changesLeader) {
+        RestoreRequest restore =
+                new RestoreRequest(URL, source.getStatus().newestTime(), false, true, "notes", null, true, false);
+        source.putDocument("notes", "page", Map.of("text", "vandalized"));
+        source.flushBackup();
+        source.dropJobs(BackupJob::hasExport);
+        ClusterStatus.Shard partition = findPartition(source);
+        List<String> memberNames =
+                partition.replicas().stream().map(ClusterStatus.Replica::node).toList();
+        source.electControllerLeader(source.cluster.listNodes("log").stream()
+                .filter(name -> memberNames.contains(name) == changesLeader)
+                .findFirst()
+                .orElseThrow());
+        source.cluster.listNodes("text").forEach(source.cluster::pauseNode);
+        String operationId = source.startOperation("restores", restore);
+        source.waitForOperation(operationId, operation -> operation.detail().equals("waiting for the stores"));
+
+        destroyReplicas(source, partition);
+        source.cluster.listNodes("text").forEach(source.cluster::resumeNode);
+        source.requireRestored(forceRecovery(partition));
+
+        Operation operation = source.waitForOperation(operationId, _ -> false).orElseThrow();
+        assertThat(operation.state()).as("%s", operation).isEqualTo("failed");
+        source.restoreBackup(restore);
+        assertThat(source.readText("notes", "page")).isEqualTo("restricted");
+    }
+
+    @Test
+    void leaderWithoutTheSettingDoesNotGiveUpALostPartition() {
+        Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
+        bucket.getObjects().keySet().removeAll(objects.keySet());
+        String operationId = forceRecovery(destroyPartition());
+        source.changeBackupUrl("");
+        source.restartNode("log-1");
+        source.changeBackupUrl(URL);
+        source.electControllerLeader("log-1");
+        source.cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(sendLateWrite()).isEqualTo(503);
+
+        bucket.getObjects().putAll(objects);
+        source.restartNode("log-1");
+        source.requireRestored(operationId);
+        assertThat(source.listRecords("notes")).isEqualTo(expectedRecords);
+    }
+
     private void divideNewestChain(ByteString splitKey) {
         SimulatedNode node = source.cluster.getSimulation().startNode("writer:1", Settings.DEFAULTS);
         Bucket writer = new Bucket(
@@ -274,10 +343,25 @@ class DisasterRecoverySimulationTest {
     }
 
     private ClusterStatus.Shard destroyPartition() {
-        ClusterStatus.Shard partition = source.operator.waitUntilHealthy().shards().stream()
+        return destroyPartition(source);
+    }
+
+    private String forceRecovery(ClusterStatus.Shard partition) {
+        return forceRecovery(source, partition);
+    }
+
+    private static ClusterStatus.Shard destroyPartition(BackupCluster source) {
+        return destroyReplicas(source, findPartition(source));
+    }
+
+    private static ClusterStatus.Shard findPartition(BackupCluster source) {
+        return source.operator.waitUntilHealthy().shards().stream()
                 .filter(shard -> shard.store().equals("log"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static ClusterStatus.Shard destroyReplicas(BackupCluster source, ClusterStatus.Shard partition) {
         for (ClusterStatus.Replica replica : partition.replicas()) {
             source.cluster.killNode(replica.node());
             source.cluster.emptyDisk(replica.node());
@@ -288,7 +372,7 @@ class DisasterRecoverySimulationTest {
     }
 
     /** Returns the ID of the operation that fills the replacement. */
-    private String forceRecovery(ClusterStatus.Shard partition) {
+    private static String forceRecovery(BackupCluster source, ClusterStatus.Shard partition) {
         PartitionReplacement replacement = source.cluster.callNode(
                 partition.leader(),
                 LogMethods.FORCE_RECOVERY,

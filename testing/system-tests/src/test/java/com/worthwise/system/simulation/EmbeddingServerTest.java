@@ -2,30 +2,19 @@ package com.worthwise.system.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.worthwise.client.Json;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.embedder.EmbedderSettings;
-import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.embedder.fake.FakeEmbedding;
-import com.worthwise.runtime.http.HttpHandler;
-import com.worthwise.runtime.http.HttpRequest;
-import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Setting;
-import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -248,27 +237,7 @@ class EmbeddingServerTest {
 
     /** The response's {@code model} stays the same. A request fails with 400 if {@code transformation} returns null for an input. */
     private void transformInputs(UnaryOperator<String> transformation) {
-        SimulatedNode server = cluster.getEmbedderNode();
-        HttpHandler fake =
-                new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), cluster.getDimensions());
-        server.setHttpHandler(request -> {
-            try {
-                ObjectNode body = (ObjectNode) Json.MAPPER.readTree(request.body());
-                JsonNode inputs = body.get("input");
-                List<String> texts = inputs.valueStream()
-                        .map(JsonNode::asText)
-                        .map(transformation)
-                        .toList();
-                if (texts.contains(null)) {
-                    return CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]));
-                }
-                texts.forEach(body.putArray("input")::add);
-                return fake.handleRequest(new HttpRequest(
-                        request.method(), request.uri(), request.headers(), Json.MAPPER.writeValueAsBytes(body)));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        cluster.transformEmbedderInputs(transformation);
     }
 
     private List<String> listVectorNodes(String workspaceId) {

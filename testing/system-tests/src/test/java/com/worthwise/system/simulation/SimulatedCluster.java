@@ -1,6 +1,9 @@
 package com.worthwise.system.simulation;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.MessageLite;
+import com.worthwise.client.Json;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.control.recovery.SeedHistory;
@@ -15,6 +18,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpClient;
+import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -31,6 +35,8 @@ import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.fault.TestCluster;
 import com.worthwise.testkit.history.ApiConnection;
 import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +50,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Production nodes, the fake embedder and clients in one simulation. Node {@code log-1} is at {@code log-1:1}. */
 public final class SimulatedCluster implements TestCluster {
@@ -57,6 +64,7 @@ public final class SimulatedCluster implements TestCluster {
 
     private final Simulation simulation;
     private final SimulatedObjectStore objectStore;
+    private final Map<String, SimulatedObjectStore> objectStoresByName = new HashMap<>();
     private final SimulatedNode embedder;
     private final Map<String, List<Role>> rolesByName = new LinkedHashMap<>();
     /** What each node keeps in its history directory, which a replaced disk does not affect. */
@@ -179,6 +187,11 @@ public final class SimulatedCluster implements TestCluster {
     /** Changes a setting for the nodes that start from now on. */
     public void changeSetting(Setting<?> setting, String value) {
         settings = settings.with(setting, value);
+    }
+
+    /** From its next start on, the node finds {@code store} under every URL of a backup. */
+    public void changeObjectStore(String name, SimulatedObjectStore store) {
+        objectStoresByName.put(name, store);
     }
 
     public ClusterOperator getOperator() {
@@ -307,7 +320,7 @@ public final class SimulatedCluster implements TestCluster {
                     }
                 },
                 API_KEY,
-                _ -> objectStore.createClient(process));
+                _ -> objectStoresByName.getOrDefault(name, objectStore).createClient(process));
         nodesByName.put(name, node);
         CompletableFuture<?> prepared = node.prepareStart();
         if (prepared.isDone()) {
@@ -430,5 +443,29 @@ public final class SimulatedCluster implements TestCluster {
                                 .count());
         rolesByName.put(name, role.equals("all") ? ALL_ROLES : List.of(Role.valueOf(role.toUpperCase(Locale.ROOT))));
         return name;
+    }
+
+    /** The response's {@code model} stays the same. A request fails with 400 if {@code transformation} returns null for an input. */
+    public void transformEmbedderInputs(UnaryOperator<String> transformation) {
+        SimulatedNode server = getEmbedderNode();
+        HttpHandler fake = new FakeEmbedderHandler(server.getTimer(), server, server.createRandom(), getDimensions());
+        server.setHttpHandler(request -> {
+            try {
+                ObjectNode body = (ObjectNode) Json.MAPPER.readTree(request.body());
+                JsonNode inputs = body.get("input");
+                List<String> texts = inputs.valueStream()
+                        .map(JsonNode::asText)
+                        .map(transformation)
+                        .toList();
+                if (texts.contains(null)) {
+                    return CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]));
+                }
+                texts.forEach(body.putArray("input")::add);
+                return fake.handleRequest(new HttpRequest(
+                        request.method(), request.uri(), request.headers(), Json.MAPPER.writeValueAsBytes(body)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 }
