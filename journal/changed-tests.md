@@ -433,3 +433,5 @@ The change was compiled, but not run.
 | `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
 | `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
 | `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
+| Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
+| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole. The limits are the same | |

@@ -8,6 +8,7 @@ import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.control.state.ControlSettings;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +63,9 @@ class SeedRestartTest {
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of a restart of a cluster of one node")
+    @ExpectedToFail(
+            value = "Every input equals that of a restart of a cluster of one node",
+            withExceptions = KnownFailure.class)
     void onlySeedWithoutAHistoryWaitsWithADiskFromBeforeTheGrowth() {
         checkOnlySeedWaits(startOnlySeed(SeedHistory.NONE));
     }
@@ -112,7 +115,9 @@ class SeedRestartTest {
     }
 
     @Test
-    @ExpectedToFail("Every input equals that of a restart of three voters with one replaced machine")
+    @ExpectedToFail(
+            value = "Every input equals that of a restart of three voters with one replaced machine",
+            withExceptions = KnownFailure.class)
     void formerVotersWithoutAnyHistoryWait() {
         checkFormerVotersWait(0, 1, 2);
     }
@@ -131,7 +136,8 @@ class SeedRestartTest {
 
         startNodes(0, 1, 2);
 
-        assertThat(cluster.lastResponses.keySet()).isEmpty();
+        KnownFailure.runAssertion(
+                () -> assertThat(cluster.lastResponses.keySet()).isEmpty());
         startNodes(3, 4);
         assertThat(cluster.lastResponses).hasSize(5);
     }
@@ -185,7 +191,8 @@ class SeedRestartTest {
 
         startNodes(0);
 
-        assertThat(cluster.lastResponses.keySet()).isEmpty();
+        KnownFailure.runAssertion(
+                () -> assertThat(cluster.lastResponses.keySet()).isEmpty());
         startNodes(1, 2);
         assertThat(cluster.lastResponses).hasSize(3);
     }

@@ -67,7 +67,9 @@ record Route(
 
     /** Returns false for the requests that an operator needs on a superseded cluster too. */
     boolean needsCurrentTimeline() {
-        return scope != ApiKey.Scope.ADMIN || isWrite();
+        return scope != ApiKey.Scope.ADMIN
+                || isWrite()
+                || (!method.equals("GET") && (segments.contains("limits") || segments.contains("reembeddings")));
     }
 
     /** Returns true if a request changes a whole workspace or the cluster. */

@@ -19,6 +19,7 @@ import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.simulator.KnownFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -107,7 +108,9 @@ final class SourceOrderTest {
     }
 
     @Test
-    @ExpectedToFail("A row of an earlier release does not record that a write without a source version set its readers")
+    @ExpectedToFail(
+            value = "A row of an earlier release does not record that a write without a source version set its readers",
+            withExceptions = KnownFailure.class)
     void repeatOfARestrictionThatWasUndoneBeforeTheUpgradeIsStale() {
         WriteOperation restriction = writeAndUndoRestriction();
         ByteString value = replica.state.readStoredRow(restriction.getKey());
@@ -120,7 +123,8 @@ final class SourceOrderTest {
         batch.put(LogTables.ALL.getFirst(), restriction.getKey().toByteArray(), oldValue.toByteArray());
         replica.database.write(batch);
 
-        assertThat(replica.write(restriction).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+        Outcome outcome = replica.write(restriction).getOutcome();
+        KnownFailure.runAssertion(() -> assertThat(outcome).isEqualTo(Outcome.STALE_SOURCE_VERSION));
     }
 
     private WriteOperation writeAndUndoRestriction() {

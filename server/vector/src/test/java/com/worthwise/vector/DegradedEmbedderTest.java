@@ -7,6 +7,7 @@ import com.worthwise.embedder.EmbeddingException.Kind;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Freshness;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -287,12 +288,15 @@ class DegradedEmbedderTest {
     }
 
     @Test
-    @ExpectedToFail("The server restarts several times in a row before the text that crashes it is known")
+    @ExpectedToFail(
+            value = "The server restarts several times in a row before the text that crashes it is known",
+            withExceptions = KnownFailure.class)
     void firstCrashesDelayAtMostTwoEdits() {
         crashOnFailingInputs();
         putFailingPage(40);
 
-        assertThat(countLateEdits(10)).isLessThanOrEqualTo(2);
+        long lateCount = countLateEdits(10);
+        KnownFailure.runAssertion(() -> assertThat(lateCount).isLessThanOrEqualTo(2));
     }
 
     @Test

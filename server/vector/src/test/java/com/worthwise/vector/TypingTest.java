@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -107,14 +108,16 @@ class TypingTest {
     }
 
     @Test
-    @ExpectedToFail("A chunk that replaces a pending one goes to the end of its workspace's embedding queue")
+    @ExpectedToFail(
+            value = "A chunk that replaces a pending one goes to the end of its workspace's embedding queue",
+            withExceptions = KnownFailure.class)
     void repeatedlySavedChunkIsEmbeddedBehindABacklog() {
         saveDraftsBehindBacklog(15);
 
-        assertThat(cluster.embedder.embeddedTexts)
+        KnownFailure.runAssertion(() -> assertThat(cluster.embedder.embeddedTexts)
                 .filteredOn(text -> text.startsWith("draft "))
                 .as("embedded revisions")
-                .isNotEmpty();
+                .isNotEmpty());
     }
 
     /** Keeps about 6 s of chunks queued for 30 s, and saves a draft at the start of the first {@code saveCount} periods of 2 s. */

@@ -1,14 +1,19 @@
 package com.worthwise.realembedder;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.worthwise.client.Json;
+import com.worthwise.embedder.ChunkDivision;
+import com.worthwise.protocol.text.EncodedData;
+import com.worthwise.testkit.check.Vectors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +28,7 @@ final class ModelServer implements AutoCloseable {
     private final ExecutorService executor =
             Executors.newFixedThreadPool(Math.min(5, Runtime.getRuntime().availableProcessors()));
     private final Map<String, float[]> vectorsByText = new ConcurrentHashMap<>();
+    private final Set<String> receivedTexts = ConcurrentHashMap.newKeySet();
 
     ModelServer(MiniLmModel model, String apiKey, int port) throws IOException {
         this.model = model;
@@ -47,6 +53,33 @@ final class ModelServer implements AutoCloseable {
         return vector;
     }
 
+    /** Returns the unit vector that the manual defines for {@code chunk}, from the parts in which the cluster has sent it. */
+    float[] embedChunk(String chunk) {
+        List<ByteString> parts = listReceivedParts(ByteString.copyFromUtf8(chunk));
+        float[] vector = new float[MiniLmModel.DIMENSIONS];
+        parts.forEach(part -> ChunkDivision.addPartVector(vector, part, embedText(toInput(part))));
+        float length = (float) Math.sqrt(Vectors.computeDotProduct(vector, vector));
+        for (int index = 0; index < vector.length; index++) {
+            vector[index] /= length;
+        }
+        return vector;
+    }
+
+    /** A node can send a text whole before it has measured the input limit, so the finest complete division counts. */
+    private List<ByteString> listReceivedParts(ByteString text) {
+        List<List<ByteString>> partsByHalf = ChunkDivision.dividePart(text).stream()
+                .map(this::listReceivedParts)
+                .toList();
+        if (!partsByHalf.isEmpty() && partsByHalf.stream().noneMatch(List::isEmpty)) {
+            return partsByHalf.stream().flatMap(List::stream).toList();
+        }
+        return receivedTexts.contains(toInput(text)) ? List.of(text) : List.of();
+    }
+
+    private static String toInput(ByteString part) {
+        return EncodedData.removeData(part).toStringUtf8();
+    }
+
     @Override
     public void close() {
         server.stop(0);
@@ -64,6 +97,7 @@ final class ModelServer implements AutoCloseable {
         } else {
             List<Object> items = new ArrayList<>();
             for (JsonNode input : request.path("input")) {
+                receivedTexts.add(input.asText());
                 items.add(Map.of("object", "embedding", "index", items.size(), "embedding", embedText(input.asText())));
             }
             sendJson(exchange, 200, Map.of("object", "list", "model", MiniLmModel.NAME, "data", items));

@@ -113,14 +113,21 @@ record ReembeddingChecks(ClusterObserver cluster, StartOperationRequest.Reembedd
         return null;
     }
 
-    /** Returns the size of the new vectors of {@code partition} on each node that has one of its vector shards. */
+    /**
+     * Returns the size of the new replicas of {@code partition} on each node that has one of its vector shards. What a current replica
+     * stores beside its vectors, such as attributes and readers, is stored again.
+     */
     Map<String, Long> estimateNewBytes(PartitionDescriptor partition) {
         return sumBytesByAddress(partition, (address, shard) -> {
             TrackedNode node = cluster.registry().findNode(address);
-            return node == null
-                    ? 0
-                    : measureShard(shard, StoreReplicaStatus::getChunkCount)
-                            * node.vectorCapacity.getChunkBytesByEmbedderOrDefault(request.getEmbedder(), 0);
+            long chunkCount = measureShard(shard, StoreReplicaStatus::getChunkCount);
+            if (node == null || chunkCount == 0) {
+                return 0;
+            }
+            long oldVectorBytes =
+                    chunkCount * node.vectorCapacity.getChunkBytesByEmbedderOrDefault(shard.getEmbedder(), 0);
+            return Math.max(0, measureShard(shard, StoreReplicaStatus::getSizeBytes) - oldVectorBytes)
+                    + chunkCount * node.vectorCapacity.getChunkBytesByEmbedderOrDefault(request.getEmbedder(), 0);
         });
     }
 

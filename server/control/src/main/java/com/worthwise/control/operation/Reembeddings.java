@@ -93,12 +93,16 @@ public final class Reembeddings {
         if (problem != null) {
             throw new RpcException(RpcStatus.REJECTED, problem);
         }
-        return ReembeddingProgress.newBuilder()
-                .setRequest(request)
-                .setPreviousEmbedder(checks.listUnswitchedPartitions().stream()
+        // During a cancellation, some partitions still have the abandoned embedder.
+        String previous = running != null
+                ? running.record.getReembedding().getPreviousEmbedder()
+                : checks.listUnswitchedPartitions().stream()
                         .map(ShardTables::getEmbedder)
                         .findFirst()
-                        .orElse(request.getEmbedder()))
+                        .orElse(request.getEmbedder());
+        return ReembeddingProgress.newBuilder()
+                .setRequest(request)
+                .setPreviousEmbedder(previous)
                 .build();
     }
 

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The status of the backup, and the operations that flush, verify and restore it. */
@@ -22,8 +23,11 @@ public final class BackupApi {
     private static final int MAX_URL_BYTES = 900;
 
     private final ControllerCalls controller;
+    private final Supplier<String> timelineConflict;
 
-    BackupApi(ControllerCalls controller) {
+    /** {@code timelineConflict} returns why the cluster refuses its clients, or an empty string. */
+    BackupApi(ControllerCalls controller, Supplier<String> timelineConflict) {
+        this.timelineConflict = timelineConflict;
         this.controller = controller;
     }
 
@@ -82,6 +86,10 @@ public final class BackupApi {
                     "as, overwrite and cancel need a workspace");
         } else {
             requireValid(!restore.getTakeOver(), "only the restore of a whole cluster can take a backup over");
+            String conflict = timelineConflict.get();
+            if (!conflict.isEmpty()) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, conflict);
+            }
         }
         if (restore.getTargetWorkspaceKey().isEmpty()) {
             restore.setTargetWorkspaceKey(restore.getWorkspaceKey());

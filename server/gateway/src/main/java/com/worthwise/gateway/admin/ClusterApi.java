@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's status and its long-running operations. */
@@ -33,14 +34,16 @@ public final class ClusterApi {
 
     private final ControllerCalls controller;
     private final PartitionReader reader;
+    private final Supplier<String> timelineConflict;
 
     public ClusterApi(NodeContext context) {
         controller = new ControllerCalls(context);
         reader = new PartitionReader(context);
+        timelineConflict = context.timeline()::describeConflict;
     }
 
     public BackupApi createBackupApi() {
-        return new BackupApi(controller);
+        return new BackupApi(controller, timelineConflict);
     }
 
     public CompletableFuture<HttpResponse> getCluster(ApiRequest request) {

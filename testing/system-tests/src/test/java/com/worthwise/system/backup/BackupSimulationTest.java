@@ -12,6 +12,7 @@ import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
@@ -167,7 +168,9 @@ class BackupSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("the status of a log replica does not report that its partition is loading a backup")
+    @ExpectedToFail(
+            value = "the status of a log replica does not report that its partition is loading a backup",
+            withExceptions = KnownFailure.class)
     void statusIsNotHealthyAfterAFailedRestore() {
         startSource();
         bucket.getObjects().subMap("data/", "data0").clear();
@@ -178,7 +181,9 @@ class BackupSimulationTest {
         int readStatus =
                 target.operator.sendRequest("GET", DOCUMENTS + "page-0", null).status();
         boolean isHealthy = target.operator.findStatus("").orElseThrow().isHealthy();
-        assertThat(isHealthy).as("isHealthy while a read gets %d", readStatus).isEqualTo(readStatus != 503);
+        KnownFailure.runAssertion(() -> assertThat(isHealthy)
+                .as("isHealthy while a read gets %d", readStatus)
+                .isEqualTo(readStatus != 503));
     }
 
     @Test

@@ -22,6 +22,7 @@ import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.testkit.history.ApiConnection;
@@ -118,7 +119,9 @@ class DisasterRecoverySimulationTest {
     }
 
     @Test
-    @ExpectedToFail("An unreachable bucket must not stop a cluster, and nothing else connects the two")
+    @ExpectedToFail(
+            value = "An unreachable bucket must not stop a cluster, and nothing else connects the two",
+            withExceptions = KnownFailure.class)
     void formerClusterWithoutItsBucketRefusesWritesAfterATakeOver() {
         BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
         target.restoreBackup(TAKE_OVER);
@@ -126,7 +129,28 @@ class DisasterRecoverySimulationTest {
         bucket.setFaults(SimulatedObjectStore.Faults.UNREACHABLE);
         source.cluster.waitFor(Duration.ofSeconds(30));
 
-        assertThat(sendLateWrite()).isEqualTo(503);
+        int status = sendLateWrite();
+        KnownFailure.runAssertion(() -> assertThat(status).isNotEqualTo(200));
+        assertThat(status).isEqualTo(503);
+    }
+
+    @Test
+    void formerClusterRefusesLimitsAndWorkspaceRestores() {
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.runAlongside(source);
+        target.restoreBackup(TAKE_OVER);
+
+        assertThat(source.operator
+                        .sendRequest("PUT", "/v1/admin/workspaces/notes/limits", Map.of("max_chunks", 1))
+                        .status())
+                .isEqualTo(503);
+        assertThat(source.operator
+                        .sendRequest(
+                                "POST",
+                                "/v1/admin/restores",
+                                Map.of("from", URL, "workspace_id", "notes", "overwrite", true))
+                        .status())
+                .isEqualTo(503);
     }
 
     @Test

@@ -16,6 +16,7 @@ import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.Timeline;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
 import com.worthwise.testkit.history.ApiConnection.Reply;
@@ -228,19 +229,22 @@ class CompetingRecoveriesTest {
     }
 
     @Test
-    @ExpectedToFail("Without an outside witness, nodes that receive no message cannot learn of the recovery")
+    @ExpectedToFail(
+            value = "Without an outside witness, nodes that receive no message cannot learn of the recovery",
+            withExceptions = KnownFailure.class)
     void cutOffSideRefusesWritesAfterARecovery() {
         List<String> lostNames = isolateFirstNode(3);
         split.writePages(1);
         declareLost(firstName, lostNames);
 
-        assertThat(split.tryWritePage("w0")).isFalse();
+        boolean acknowledged = split.tryWritePage("w0");
+        KnownFailure.runAssertion(() -> assertThat(acknowledged).isFalse());
     }
 
     @Test
     @ExpectedToFail(
             value = "Two voters that hear nothing else cannot tell a recovery from an outage of the controller",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void formerVotersAcknowledgeNoWriteAfterTheirPartitionIsReplaced() {
         startCluster(5);
         String gatewayName = cluster.listNodes("gateway").getFirst();
@@ -253,12 +257,11 @@ class CompetingRecoveriesTest {
                 ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
 
         ApiConnection gateway = cluster.connectTo(List.of(gatewayName));
-        assertThat(cluster.runOnLoop(
-                                gateway.getLoop(),
-                                () -> gateway.sendRequest(
-                                        "PUT", SplitCluster.getPagePath("w0"), Map.of("text", "text")))
-                        .status())
-                .isNotEqualTo(200);
+        int status = cluster.runOnLoop(
+                        gateway.getLoop(),
+                        () -> gateway.sendRequest("PUT", SplitCluster.getPagePath("w0"), Map.of("text", "text")))
+                .status();
+        KnownFailure.runAssertion(() -> assertThat(status).isNotEqualTo(200));
     }
 
     @Test

@@ -24,9 +24,12 @@ import com.worthwise.testkit.check.FakeModels;
 import com.worthwise.testkit.fault.ClusterOperator;
 import com.worthwise.testkit.history.ApiConnection.Reply;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -126,6 +129,61 @@ class ReembeddingSimulationTest {
         assertThat(listVectorShards(test)).allMatch(shard -> "default".equals(shard.embedder()));
         assertNoOtherReplicaOnDisk(test);
         test.checkPromises();
+    }
+
+    @Test
+    void secondCancellationReturnsToTheEmbedderFromBeforeTheFirstChange() {
+        Map<String, String> settings = SimulatedCluster.createModelSettings(128);
+        settings.put("log.initial_partition_count", "2");
+        LoadedCluster test = createCluster("all=3", settings);
+        // Only the partition with the highest keys is slow, so the first one switches.
+        var lastWorkspace = test.load.getWorkspaces().stream()
+                .max(Comparator.comparing(workspace ->
+                        test.listShards("vector", workspace.getId()).getFirst().startKey()))
+                .orElseThrow();
+        test.load.addPages(lastWorkspace, 600);
+        startReembedding(test, 30);
+        test.waitForStatus(
+                "a switch", status -> status.shards().stream().anyMatch(shard -> EMBEDDER.equals(shard.embedder())));
+        assertThat(listVectorShards(test).getFirst().embedder()).isEqualTo(EMBEDDER);
+        test.operator.startOperation("reembeddings", new TreeMap<>(Map.of("cancel", true, "max_chunks_per_second", 1)));
+        test.operator.startOperation(
+                "reembeddings",
+                new TreeMap<>(Map.of("embedder", FakeModels.formatName(128), "max_chunks_per_second", 1)));
+
+        test.waitForSuccess(test.operator.startOperation("reembeddings", Map.of("cancel", true)));
+
+        assertThat(listVectorShards(test)).allMatch(shard -> "default".equals(shard.embedder()));
+    }
+
+    @Test
+    void requiresDiskSpaceForTheAttributesToo() {
+        LoadedCluster test = createCluster("all=1", Map.of("log.initial_partition_count", "1"));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < 600; index++) {
+            byte[] value = new byte[6000];
+            random.nextBytes(value);
+            Map<String, ?> page = new TreeMap<>(Map.of(
+                    "text",
+                    "page",
+                    "attributes",
+                    Map.of("data", Base64.getEncoder().encodeToString(value))));
+            assertThat(test.operator
+                            .sendRequest("PUT", "/v1/workspaces/other/documents/" + index, page)
+                            .status())
+                    .isEqualTo(200);
+        }
+        test.waitForSuccess(test.operator.startOperation("compactions", Map.of()));
+        test.cluster.waitFor(Duration.ofSeconds(15));
+        SimulatedDisk disk = test.cluster
+                .getSimulation()
+                .getDisk(SimulatedCluster.getAddress(
+                        test.cluster.listNodes("vector").getFirst()));
+        // A tenth is reserved.
+        disk.setTotalBytes((disk.getUsedBytes() + (2 << 20)) * 10 / 9);
+        test.cluster.waitFor(Duration.ofSeconds(3));
+
+        assertThat(refuseReembedding(test, Map.of("embedder", EMBEDDER))).contains("lacks the disk space");
     }
 
     @Test
