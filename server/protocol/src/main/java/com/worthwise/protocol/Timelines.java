@@ -103,6 +103,13 @@ public final class Timelines {
         return areDifferent(timeline, other) && !supersedes(timeline, other) && areRelated(timeline, other);
     }
 
+    /** Returns true if {@code other} has replaced an ancestor of {@code timeline}, but is none of them. */
+    public static boolean isOtherBranch(Timeline timeline, Timeline other) {
+        List<Long> lineageIds = streamLineage(timeline).toList();
+        return !lineageIds.contains(other.getTimelineId())
+                && streamKnownIds(other).anyMatch(lineageIds::contains);
+    }
+
     /** Returns false for the timelines of clusters that were founded separately. */
     public static boolean areRelated(Timeline first, Timeline second) {
         return streamKnownIds(first).anyMatch(streamKnownIds(second).toList()::contains);

@@ -208,6 +208,11 @@ public final class BackupCoordinator {
                                 + Timelines.formatId(manifest.getTimeline())
                                 + ". This cluster is not backed up: change backup.url, or continue that backup with `worthwise restore --take-over`");
             }
+            if (Timelines.supersedes(timeline, manifest.getTimeline())) {
+                return new ManifestClaim(context, bucket, timeline)
+                        .offerClaimAfterRecovery(manifest)
+                        .thenCompose(_ -> refreshSession());
+            }
             session = new BackupSession(
                     context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
             return CompletableFuture.completedFuture(session);

@@ -1,8 +1,8 @@
 package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
-import com.worthwise.backup.bucket.ClockHistory;
 import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.continuous.ManifestClaim;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.TimelineMethods;
@@ -15,6 +15,7 @@ import com.worthwise.routing.node.NodeContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * Makes this cluster the owner of a backup, in two steps. The claim is a witness record that supersedes the former cluster, which
@@ -32,10 +33,21 @@ final class BackupTakeOver {
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final NodeContext node;
+    private final LongFunction<CompletableFuture<?>> formerTimelineRecorder;
+    private long formerTimelineId;
     private BackupManifest observed = BackupManifest.getDefaultInstance();
     private long deadlineMillis;
 
-    BackupTakeOver(RestoreCluster cluster, Bucket bucket) {
+    /**
+     * @param formerTimelineId the one that {@code formerTimelineRecorder} has durably stored for this operation, or 0
+     */
+    BackupTakeOver(
+            RestoreCluster cluster,
+            Bucket bucket,
+            long formerTimelineId,
+            LongFunction<CompletableFuture<?>> formerTimelineRecorder) {
+        this.formerTimelineId = formerTimelineId;
+        this.formerTimelineRecorder = formerTimelineRecorder;
         this.cluster = cluster;
         this.bucket = bucket;
         node = cluster.context().getNode();
@@ -46,6 +58,18 @@ final class BackupTakeOver {
         Timeline own = node.timeline().getBucketTimeline();
         return own.getTimelineId() == newest.getTimeline().getTimelineId()
                 || Timelines.supersedes(own, newest.getTimeline());
+    }
+
+    /** Stores which cluster the operator means to stop. The operation can resume long after another one has replaced that. */
+    CompletableFuture<?> recordFormerCluster(BackupManifest newest) {
+        return bucket.readNewestWitness().thenCompose(witness -> {
+            if (formerTimelineId != 0) {
+                requireFormerCluster(witness, newest);
+                return CompletableFuture.completedFuture(true);
+            }
+            formerTimelineId = getOwner(witness, newest).getTimelineId();
+            return formerTimelineRecorder.apply(formerTimelineId).thenApply(_ -> true);
+        });
     }
 
     /**
@@ -66,29 +90,32 @@ final class BackupTakeOver {
         return cluster.tasks()
                 .repeatStep(() -> RestorePoints.requireNewest(bucket).thenCompose(newest -> {
                     Timeline timeline = node.timeline().getBucketTimeline();
-                    if (timeline.equals(newest.getTimeline())) {
+                    boolean isOwner = timeline.equals(newest.getTimeline());
+                    // The coordinator can have claimed the manifests first, without knowing the restore point.
+                    boolean lacksPoint = restoredSequence != 0
+                            && newest.getRestoredSequence() != restoredSequence
+                            && newest.getPartitions(0).getTimelineId() != timeline.getTimelineId();
+                    if (isOwner && !lacksPoint) {
                         return CompletableFuture.completedFuture(false);
                     }
-                    CompletableFuture<?> step = Timelines.supersedes(timeline, newest.getTimeline())
-                            ? bucket.offerManifest(repeatManifest(newest, timeline, restoredSequence))
+                    CompletableFuture<?> step = isOwner || Timelines.supersedes(timeline, newest.getTimeline())
+                            ? new ManifestClaim(cluster.context(), bucket, timeline)
+                                    .offerClaim(newest, restoredSequence)
                             : bucket.readNewestWitness().thenCompose(witness -> startTimeline(witness, newest));
                     return step.thenApply(_ -> true);
                 }));
     }
 
-    /** It has the chains of {@code newest} in any case, because retention deletes the objects that a manifest has dropped. */
-    private BackupManifest repeatManifest(BackupManifest newest, Timeline timeline, long restoredSequence) {
-        BackupManifest.Builder manifest = newest.toBuilder()
-                .setSequence(newest.getSequence() + 1)
-                .setWriterId(cluster.tasks().generateId())
-                .setTimeline(timeline)
-                .clearSuccessorTimelineId();
-        if (restoredSequence != 0) {
-            manifest.setRestoredSequence(restoredSequence);
+    private static Timeline getOwner(WitnessRecord witness, BackupManifest newest) {
+        return Timelines.isDefined(witness.getTimeline()) ? witness.getTimeline() : newest.getTimeline();
+    }
+
+    private void requireFormerCluster(WitnessRecord witness, BackupManifest newest) {
+        Timeline owner = getOwner(witness, newest);
+        if (owner.getTimelineId() != formerTimelineId && !isOwnClaim(witness)) {
+            throw Tasks.createRejection("timeline " + Timelines.formatId(owner) + " has become the owner of "
+                    + bucket.url() + " since this restore was started. To stop that cluster too, repeat the command");
         }
-        return ClockHistory.setTime(
-                        manifest, newest, cluster.context().getPeers().getWallClockMillis(), 0, 0)
-                .build();
     }
 
     /** Returns true until the claim is the newest record. */
@@ -101,6 +128,7 @@ final class BackupTakeOver {
             if (isOwnClaim(witness) && Timelines.supersedes(witness.getTimeline(), newest.getTimeline())) {
                 return CompletableFuture.completedFuture(false);
             }
+            requireFormerCluster(witness, newest);
             return bucket.offerWitness(WitnessRecord.newBuilder()
                             .setSequence(witness.getSequence() + 1)
                             .setTakeOver(true)

@@ -44,13 +44,15 @@ final class ClusterRestore {
     private boolean hasTakenOver;
     private BackupManifest point = BackupManifest.getDefaultInstance();
     private String revivalWarning = "";
+    private String keyWarning = "";
     private boolean finishedEarlier;
 
-    ClusterRestore(RestoreCluster cluster, Bucket bucket, BackupOperationRequest.Restore request) {
+    ClusterRestore(
+            RestoreCluster cluster, Bucket bucket, BackupOperationRequest.Restore request, BackupTakeOver takeOver) {
         this.cluster = cluster;
         this.bucket = bucket;
         this.request = request;
-        takeOver = new BackupTakeOver(cluster, bucket);
+        this.takeOver = takeOver;
     }
 
     /** Returns the operation's last detail. */
@@ -90,6 +92,7 @@ final class ClusterRestore {
                                 : ". It revives these workspaces, which were deleted later: "
                                         + String.join(", ", revivedWorkspaceIds))
                         + revivalWarning
+                        + keyWarning
                         + (request.getSkipVectors() ? "" : new ModelRestore(cluster, point).describeUnfinishedChange())
                         + createLoader().describeFences());
     }
@@ -137,9 +140,12 @@ final class ClusterRestore {
 
     /** The former cluster serves during the steps that can fail or take long without changing a document here. */
     private CompletableFuture<Boolean> stopFormerCluster(List<RestoreStepResponse> partitions) {
-        CompletableFuture<?> prepared = partitions.stream().anyMatch(ClusterRestore::isFinished)
-                ? CompletableFuture.completedFuture(true)
-                : preparePartitions(partitions).thenCompose(_ -> createLoader().checkObjects(request.getSkipVectors()));
+        CompletableFuture<?> prepared = takeOver.recordFormerCluster(newest)
+                .thenCompose(_ -> partitions.stream().anyMatch(ClusterRestore::isFinished)
+                        ? restoreLists(true)
+                        : preparePartitions(partitions)
+                                .thenCompose(_ -> createLoader().checkObjects(request.getSkipVectors()))
+                                .thenApply(_ -> true));
         return prepared.exceptionally(failure -> {
                     throw Tasks.createRejection(Tasks.describeFailure(failure) + ". The backup was not taken over");
                 })
@@ -227,8 +233,10 @@ final class ClusterRestore {
 
     /** The cluster of a drill gets the former cluster's later keys and limits, before its own lists replace those in the backup. */
     private CompletableFuture<Boolean> continueFinishedCluster() {
-        return (hasTakenOver ? CompletableFuture.completedFuture(true) : restoreLists(true))
-                .thenCompose(_ -> takeOverIfRequested());
+        if (hasTakenOver) {
+            return request.getTakeOver() ? takeOver.takeOverBackup(0) : CompletableFuture.completedFuture(true);
+        }
+        return restoreLists(true).thenCompose(_ -> takeOverIfRequested());
     }
 
     /**
@@ -279,7 +287,12 @@ final class ClusterRestore {
 
     private CompletableFuture<Boolean> restoreLists(boolean hasPointLists) {
         BackupManifest source = request.getTakeOver() && !request.hasTimeMillis() ? newestPoint : point;
-        return new ControllerListRestore(cluster, bucket, point, source).restoreLists(hasPointLists);
+        return new ControllerListRestore(cluster, bucket, point, source)
+                .restoreLists(hasPointLists)
+                .thenApply(warning -> {
+                    keyWarning = warning;
+                    return true;
+                });
     }
 
     /** The later objects can be the reason for an earlier restore point, so their damage only makes the list incomplete. */

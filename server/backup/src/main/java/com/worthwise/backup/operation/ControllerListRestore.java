@@ -2,6 +2,8 @@ package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.RestorePoints;
+import com.worthwise.backup.job.ReadJobs;
+import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.ApiKey;
@@ -9,6 +11,7 @@ import com.worthwise.protocol.message.ApiKeyList;
 import com.worthwise.protocol.message.BackupManifest;
 import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.protocol.message.WorkspaceLimitsList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,26 +26,48 @@ import java.util.concurrent.CompletableFuture;
 record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManifest point, BackupManifest source) {
     private static final int CONCURRENCY = 16;
 
-    /** With {@code hasPointLists}, it leaves the limits that are equal in both points, which this cluster can have changed. */
-    CompletableFuture<Boolean> restoreLists(boolean hasPointLists) {
-        return restoreApiKeys().thenCompose(_ -> restoreLimits(hasPointLists));
+    /**
+     * Returns a sentence for the result of the restore, or an empty string.
+     *
+     * @param hasPointLists true to leave the limits that are equal in both points, which this cluster can have changed
+     */
+    CompletableFuture<String> restoreLists(boolean hasPointLists) {
+        return restoreLimits(hasPointLists).thenCompose(_ -> restoreApiKeys(hasPointLists));
     }
 
-    /** The newest manifest is read again, because the former cluster can have revoked a key during the load. */
-    private CompletableFuture<Boolean> restoreApiKeys() {
+    /**
+     * The newest manifest is read again, because the former cluster can have revoked a key during the load. If its list is
+     * damaged, any key can be revoked. The documents are then restored without keys, unless the cluster has those already.
+     */
+    private CompletableFuture<String> restoreApiKeys(boolean hasPointLists) {
         Map<String, ApiKey> keysById = new TreeMap<>();
+        List<String> problems = new ArrayList<>();
         return bucket.readObject(source.getApiKeys(), ApiKeyList.parser())
                 .thenAccept(keys -> keys.getApiKeysList().forEach(key -> keysById.put(key.getKeyId(), key)))
                 .thenCompose(_ -> RestorePoints.requireNewest(bucket))
-                .thenCompose(manifest -> bucket.readObject(manifest.getApiKeys(), ApiKeyList.parser()))
-                .thenAccept(keys -> keys.getApiKeysList().stream()
-                        .filter(ApiKey::getRevoked)
-                        .forEach(key -> keysById.put(key.getKeyId(), key)))
-                .thenCompose(_ -> cluster.tasks()
-                        .runForEach(
-                                keysById.values(),
-                                CONCURRENCY,
-                                key -> cluster.callController(ControlMethods.PUT_API_KEY, key)));
+                .thenCompose(manifest -> ReadJobs.recordRejection(
+                        bucket.readObject(manifest.getApiKeys(), ApiKeyList.parser())
+                                .thenAccept(keys -> keys.getApiKeysList().stream()
+                                        .filter(ApiKey::getRevoked)
+                                        .forEach(key -> keysById.put(key.getKeyId(), key))),
+                        problems::add))
+                .thenCompose(_ -> {
+                    if (hasPointLists && !problems.isEmpty()) {
+                        throw Tasks.createRejection(
+                                "later revocations of API keys are unknown: " + problems.getFirst());
+                    }
+                    return cluster.tasks()
+                            .runForEach(
+                                    keysById.values().stream()
+                                            .filter(key -> problems.isEmpty() || key.getRevoked())
+                                            .toList(),
+                                    CONCURRENCY,
+                                    key -> cluster.callController(ControlMethods.PUT_API_KEY, key));
+                })
+                .thenApply(_ -> problems.isEmpty()
+                        ? ""
+                        : ". NO API KEY WAS RESTORED, because later revocations are unknown: " + problems.getFirst()
+                                + ". Create new keys");
     }
 
     private CompletableFuture<Boolean> restoreLimits(boolean hasPointLists) {

@@ -45,7 +45,7 @@ final class StoredRestore {
      * false, once a cancellation can find its fence.
      */
     CompletableFuture<Boolean> stopBeforeFence() {
-        if (record.getFencedTimeMillis() != 0) {
+        if (record.getCheckpoint() != 0) {
             return CompletableFuture.completedFuture(false);
         }
         if (workspaceRestore != null && workspaceRestore.hasRequestedFence()) {
@@ -104,22 +104,27 @@ final class StoredRestore {
         }
         Bucket bucket = bucketOpener.apply(request.getUrl(), steps);
         if (request.getWorkspaceKey().isEmpty()) {
-            return new ClusterRestore(scoped, bucket, request).restoreCluster();
+            return new ClusterRestore(
+                            scoped,
+                            bucket,
+                            request,
+                            new BackupTakeOver(scoped, bucket, record.getCheckpoint(), this::recordCheckpoint))
+                    .restoreCluster();
         }
-        if (record.getFencedTimeMillis() == 0) {
-            workspaceRestore = new WorkspaceRestore(scoped, bucket, request, this::recordFence);
+        if (record.getCheckpoint() == 0) {
+            workspaceRestore = new WorkspaceRestore(scoped, bucket, request, this::recordCheckpoint);
             return workspaceRestore.restoreWorkspace();
         }
         // Without the overwrite, it continues only while the workspace has a fence.
         BackupOperationRequest.Restore resumed = request.toBuilder()
-                .setTimeMillis(record.getFencedTimeMillis())
+                .setTimeMillis(record.getCheckpoint())
                 .setOverwrite(false)
                 .build();
-        return new WorkspaceRestore(scoped, bucket, resumed, this::recordFence).resumeFencedRestore();
+        return new WorkspaceRestore(scoped, bucket, resumed, this::recordCheckpoint).resumeFencedRestore();
     }
 
-    private CompletableFuture<?> recordFence(long pointTimeMillis) {
-        record.setFencedTimeMillis(pointTimeMillis);
+    private CompletableFuture<?> recordCheckpoint(long checkpoint) {
+        record.setCheckpoint(checkpoint);
         fenced.complete(true);
         return cluster.retryStep(this::saveRecord).thenAccept(stored -> {
             if (stored.getState() != OperationStatus.State.RUNNING) {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -186,6 +187,34 @@ class DisasterRecoverySimulationTest {
                 .isEqualTo(503);
         assertThat(sendLateWrite()).isEqualTo(200);
         source.flushBackup();
+    }
+
+    @Test
+    void supersededClusterNeitherInterruptsNorReplacesTheBackupOfItsSuccessor() {
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        source.runAlongside(target);
+        String operationId = target.startOperation("restores", TAKE_OVER);
+        source.cluster.waitFor(Duration.ofSeconds(60));
+        target.requireRestored(operationId);
+        target.putDocument("notes", "page", Map.of("text", "given up"));
+        target.flushBackup();
+        source.dropJobs(BackupJob::hasExport);
+
+        source.cluster.callNode(
+                "log-1",
+                TimelineMethods.ADOPT_NODE,
+                AdoptNodeRequest.newBuilder()
+                        .setNode("log-1")
+                        .setAcceptDataLoss(true)
+                        .build());
+        source.cluster.waitFor(Duration.ofSeconds(30));
+
+        Set<String> names = Set.copyOf(bucket.getObjects().keySet());
+        source.cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(bucket.getObjects()).containsOnlyKeys(names);
+        BackupCluster third = new BackupCluster(3, "all=1", bucket);
+        third.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(third.listRecords("notes")).isEqualTo(expectedRecords);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -220,6 +221,50 @@ class RestoreGuardsSimulationTest {
                 .orElseThrow();
 
         assertThat(verification.detail()).contains(name + " is missing");
+    }
+
+    @Test
+    void restoresNoKeyIfItsLaterRevocationsAreUnreadable() {
+        BackupCluster source = startSource();
+        Map<String, ?> key = Map.of("name", "key", "scopes", List.of("read"));
+        source.requireSuccess("POST", "/v1/admin/keys", key);
+        String time = source.flushBackup();
+        Set<String> intactNames = Set.copyOf(bucket.getObjects().keySet());
+        source.requireSuccess("POST", "/v1/admin/keys", key);
+        source.flushBackup();
+        bucket.getObjects().subMap("data/", "data0").keySet().retainAll(intactNames);
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+
+        assertThat(target.restoreBackup(RestoreRequest.ofCluster(URL, time, true)))
+                .contains("NO API KEY WAS RESTORED", "is missing");
+
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        assertThat(target.requireSuccess("GET", "/v1/admin/keys", null).required("keys"))
+                .isEmpty();
+    }
+
+    @Test
+    void resumedTakeOverDoesNotStopALaterOwner() {
+        RestoreRequest takeOver = RestoreRequest.ofCluster(URL, startSource().flushBackup(), true);
+        BackupCluster standby = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        standby.dropJobs(BackupJob::hasCheck);
+        String operationId = standby.startOperation("restores", takeOver);
+        standby.waitForOperation(operationId, operation -> operation.detail().equals("checking the objects"));
+        standby.cluster.killNode("node-1");
+        standby.dropJobs(_ -> false);
+        BackupCluster successor = new BackupCluster(3, "all=1", bucket, "backup.url", URL);
+        successor.restoreBackup(takeOver);
+        standby.runAlongside(successor);
+
+        standby.cluster.startNode("node-1");
+
+        assertThat(standby.waitForOperation(operationId, _ -> false)
+                        .orElseThrow()
+                        .detail())
+                .contains("has become the owner");
+        standby.cluster.waitFor(Duration.ofSeconds(30));
+        successor.putPages("later", 1);
+        successor.flushBackup();
     }
 
     private BackupCluster startSource() {
