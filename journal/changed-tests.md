@@ -420,6 +420,11 @@ The change was compiled, but not run.
 |---|---|---|
 | `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder` | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt. Every other input must still be part of a chunk | |
 | `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed. The assertion is the same | |
+| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The same assertions. The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | |
+| `SinkTaskTest.refusedPutRestrictsThePageAndAppliesWhenItIsRetried` | The task retries itself, so the test requires the held offset instead of an exception. The assertions on the page remain | |
+| `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
+| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
+| `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
 
 
 ## With the fork of a forced recovery
@@ -428,10 +433,5 @@ The change was compiled, but not run.
 |---|---|
 | `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It required a write to keep its version on a follower that crashed before it could learn of the commit, which is the bug. It now waits 2 s first, with the same assertions. `forcedRecoveryRepeatsAWrite*` has the former schedule, and requires the write under a new version |
 | `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header, which loses nothing and is not counted. The test now flips bits until one is past the header |
-| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The same assertions. The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | |
-| `SinkTaskTest.refusedPutRestrictsThePageAndAppliesWhenItIsRetried` | The task retries itself, so the test requires the held offset instead of an exception. The assertions on the page remain | |
-| `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
-| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
-| `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
 | Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
 | `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole. The limits are the same | |

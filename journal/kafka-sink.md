@@ -43,6 +43,18 @@ caught up, every page equals its row. If it cannot, the page is no more public t
 **What failed.** The first version failed the task whenever memory was full and the largest queue waited for a quota. Five of 24 seeds of `SinkSimulationTest` showed that an outage of another workspace fills it too.
 Now the quota's changes alone must fill it.
 
+**Cost.** A paused sink was resumed on 100,000 inserts of 200 bytes in three partitions and ten workspaces, with one task and one node. All processes shared four cores of a busy machine, and the runs alternated.
+
+| Sink | Seconds | The worker's CPU seconds |
+|---|---|---|
+| Release 0.2.0 | 23.1, 20.9, 21.9 | 10.9, 10.6, 11.7 |
+| Redesigned | 21.1, 23.1, 22.3 | 12.3, 13.2, 13.2 |
+
+The inserting statement took 0.8 s instead of 0.6 to 0.7 s. A workspace with a limit of 200 writes a second got 200.
+
+One run had two distributed workers with 400 MiB, three tasks, six partitions, 45,000 rows, 4,000 random changes, a kill and a restart. One workspace was at its quota with 14,500 changes waiting, and one had that rate.
+A third one's rows took 0.5 to 0.8 s, no page was more public than its row, and all were equal in the end. With evicted changes, the limited workspace got only about half of its rate; the cause was not examined.
+
 **Limits.**
 
 - After a restart, a put that was refused before can apply ahead of its successor, so its wider readers hold until the replay reaches that one.

@@ -8,7 +8,8 @@ The exit code was 1.
 **Cause:** A line without `readers` keeps the stored ones, which the failed line never set.
 
 **Fix:** Such a line is reported and not written, until a line of that document has `readers` again. A 409 does not count, or a
-file that is imported again could not be extended. A line that is not JSON has no known ID, and is not covered.
+file that is imported again could not be extended. A line that is not JSON is covered if it still shows its ID, also in single quotes
+(`ImportSourceTest.refusesALineThatReliesOnReadersInSingleQuotes`). One that was cut before its ID is not.
 
 **Test:** `ImportFailureTest.refusesALineThatReliesOnTheReadersOfAFailedOne`.
 

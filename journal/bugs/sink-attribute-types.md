@@ -6,7 +6,7 @@
 
 **Cause:** The sink discarded the schemas, which name Debezium's own types.
 
-**Fix:** `LogicalValues` decodes them. The placeholder is a text wherever Debezium has the whole row, and the example's table refuses nested readers. A floating-point `NaN` is not fixed: by its source, the JSON converter reads it as 0 before the sink sees it.
+**Fix:** `LogicalValues` decodes them. The placeholder is a text wherever Debezium has the whole row, and the example's table refuses nested readers. A floating-point `NaN` is not fixed: the JSON converter reads it as 0 before the sink sees it.
 
 **Test:** `DebeziumFormatsTest.logicalTypeBecomesANumber` and `SinkTaskTest.textOfAWholeRowCanEqualThePlaceholder`.
 

@@ -27,19 +27,18 @@ CREATE TRIGGER set_page_version BEFORE INSERT OR UPDATE ON pages
 
 -- A row gets its version before it waits for a transaction that frees its ID, possibly under a higher version.
 -- WHEN is evaluated right after that wait, and gives such a row a new version.
-CREATE FUNCTION get_latest_page_version() RETURNS bigint LANGUAGE sql AS 'SELECT last_value FROM page_versions';
-
-CREATE FUNCTION renew_page_version() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION renew_page_version() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = public, pg_temp AS $$
 BEGIN
   UPDATE pages SET version = version WHERE id = NEW.id;
   RETURN NULL;
 END $$;
 
 CREATE TRIGGER renew_inserted_version AFTER INSERT ON pages FOR EACH ROW
-  WHEN (NEW.version < get_latest_page_version()) EXECUTE FUNCTION renew_page_version();
+  WHEN (NEW.version < pg_sequence_last_value('page_versions')) EXECUTE FUNCTION renew_page_version();
 
 CREATE TRIGGER renew_moved_version AFTER UPDATE ON pages FOR EACH ROW
-  WHEN (NEW.id <> OLD.id AND NEW.version < get_latest_page_version()) EXECUTE FUNCTION renew_page_version();
+  WHEN (NEW.id <> OLD.id AND NEW.version < pg_sequence_last_value('page_versions')) EXECUTE FUNCTION renew_page_version();
 
 -- A truncation names no rows, so their pages would stay searchable.
 CREATE FUNCTION reject_truncation() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -14,11 +14,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.source.SourceRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DebeziumFormatsTest {
     /** 2026-03-03T00:00:00Z */
@@ -43,6 +46,21 @@ class DebeziumFormatsTest {
         Struct row = new Struct(SchemaBuilder.struct().field("column", schema).build()).put("column", value);
 
         assertThat(Row.fromValue(row).getAttribute("column")).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail("the JSON converter writes NaN as a string, and reads that as 0")
+    void notANumberDoesNotBecomeZero() {
+        Schema schema =
+                SchemaBuilder.struct().field("column", Schema.FLOAT64_SCHEMA).build();
+        try (JsonConverter converter = new JsonConverter()) {
+            converter.configure(Map.of(), false);
+            byte[] json = converter.fromConnectData("pages", schema, new Struct(schema).put("column", Double.NaN));
+
+            assertThat(Row.fromValue(converter.toConnectData("pages", json).value())
+                            .getAttribute("column"))
+                    .isNotEqualTo(0.0);
+        }
     }
 
     @ParameterizedTest

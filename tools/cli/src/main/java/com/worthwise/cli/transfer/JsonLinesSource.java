@@ -266,7 +266,7 @@ final class JsonLinesSource implements ImportSource {
     }
 
     private void recordUndecodableLine(String location, String line, Consumer<ImportRecord> uploader) {
-        if (line.length() <= MAX_LINE_LENGTH && !line.contains("\"readers\"")) {
+        if (line.length() <= MAX_LINE_LENGTH && !line.contains("\"readers\"") && !line.contains("'readers'")) {
             return;
         }
         Map<String, List<Object>> fields = UndecodableLines.findFields(line);

@@ -21,7 +21,8 @@ final class UndecodableLines {
     /** Returns the values of each such field, at any depth. */
     static Map<String, List<Object>> findFields(String line) {
         Map<String, List<Object>> valuesByName = new HashMap<>();
-        Matcher field = FIELD.matcher(line);
+        // Python prints a dictionary with single quotes.
+        Matcher field = FIELD.matcher(line.stripLeading().startsWith("{'") ? line.replace('\'', '"') : line);
         while (field.find()) {
             try {
                 JsonObjects.parseObject("the field", "{" + field.group() + "}")

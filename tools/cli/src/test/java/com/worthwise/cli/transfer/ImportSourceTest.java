@@ -152,6 +152,18 @@ final class ImportSourceTest {
     }
 
     @Test
+    void refusesALineThatReliesOnReadersInSingleQuotes() throws IOException {
+        Path file = Files.writeString(directory.resolve("in.jsonl"), """
+                {'document_id': 'a', 'text': 'x', 'readers': ['hr']}
+                {"document_id": "a", "text": "y"}
+                """);
+
+        readSource(new JsonLinesSource(file, UTF_8, "w", false));
+
+        assertThat(errors.toString()).contains("in.jsonl:2: not imported, because it has no \"readers\"");
+    }
+
+    @Test
     void givesLongPathsDistinctValidIds() throws IOException {
         for (String name : List.of("a", "b")) {
             Path parent = Files.createDirectories(
