@@ -9,8 +9,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: >-
-            The cluster has less redundancy. The last line of the node's log says why it halted. Start it, or replace
-            it. Meanwhile, restart another log node only as docs/recovery.md allows.
+            The cluster has less redundancy, or an outage. The last line of the node's log says why it halted. Start it,
+            or replace it. Meanwhile, restart another log node only as docs/recovery.md allows.
       - alert: WorthwiseNodeNotReady
         expr: worthwise_node_ready == 0
         for: 15m
@@ -20,17 +20,36 @@ groups:
           description: >-
             The node serves only some of its replicas. worthwise status shows the progress of a copy, which
             copy.max_bytes_per_second limits. If the log says that it waits for another node, start that node.
+      - alert: WorthwiseNodeSilent
+        expr: max(worthwise_problems{kind=~"node_down|state_unknown"}) > 0 unless on () up{job="worthwise"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The controller gets no report from a node, although every scraped node answers"
+          description: >-
+            worthwise status names it. Check its firewall, certificate and log. If it is gone for good, drain it.
       - alert: WorthwiseNoController
         expr: absent(worthwise_control_leader == 1)
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "The controller has no leader, so nothing is repaired"
+          summary: "The controller has no leader, so the state of the cluster is unknown"
           description: >-
-            Requests continue, but repairs, splits, status and key changes wait. Start every log node. If one is lost
-            for good, follow docs/recovery.md.
+            Repairs, splits, status and key changes wait, and the requests of each log partition that has lost its
+            majority too fail. Start every log node. If one is lost for good, follow docs/recovery.md.
+      - alert: WorthwiseNodeIsolated
+        expr: worthwise_problems{kind="controller_unreachable"} > 0 and on () worthwise_control_leader == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the controller's leader"
+          description: >-
+            Its replicas count as down, and its requests can fail. Its log says why.
+      # The view of a node that is cut off counts only while no controller has a leader.
       - alert: WorthwisePartitionLeaderless
-        expr: max(worthwise_control_partitions_leaderless) > 0
+        expr: >-
+          max(worthwise_problems{kind="partition_unavailable"} and on (instance) worthwise_control_leader == 1) > 0
+          or (max(worthwise_problems{kind="partition_unavailable"}) > 0 unless on () worthwise_control_leader == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -38,8 +57,24 @@ groups:
           description: >-
             The workspaces of those partitions get 503. Start the nodes of all three replicas, or follow
             docs/recovery.md.
+      - alert: WorthwiseRestoreIncomplete
+        expr: max(worthwise_problems{kind="restore_incomplete"}) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} log partitions or workspaces refuse requests until their restore has completed"
+          description: >-
+            worthwise status names them. Unless it also lists a running restore, repeat worthwise restore.
+      - alert: WorthwiseTimelineConflict
+        expr: max(worthwise_problems{kind="timeline_conflict"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes refuse requests because of a recovery or a restore"
+          description: >-
+            Their /readyz says why. docs/recovery.md describes timelines.
       - alert: WorthwiseShardUnavailable
-        expr: max(worthwise_control_shards_unavailable) > 0
+        expr: max(worthwise_problems{kind="shard_unavailable"}) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -49,7 +84,7 @@ groups:
             node with that role. The shard is then rebuilt from the log, which embeds its chunks again unless the backup
             has their vectors.
       - alert: WorthwiseRedundancyReduced
-        expr: max(worthwise_control_shards_degraded) > 0
+        expr: max(worthwise_problems{kind="redundancy_reduced"}) > 0
         for: 30m
         labels: { severity: warning }
         annotations:
@@ -88,6 +123,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of requests fail with 503 or 504"
           description: >-
             Look for a leaderless partition, a failing query embedder or a slow log disk.
+      - alert: WorthwiseRequestsRefused
+        expr: max(worthwise_problems{kind="requests_failing"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1% of the requests get 429 or 5xx"
+          description: >-
+            worthwise_gateway_errors_total has their codes, and worthwise top names the busiest workspaces.
       - alert: WorthwiseSearchSlow
         expr: >-
           histogram_quantile(0.99, sum by (le) (rate(worthwise_gateway_requests_seconds_bucket{endpoint="search"}[5m])))
@@ -109,6 +152,15 @@ groups:
           summary: "{{ $value | humanizePercentage }} of searches are partial"
           description: >-
             Responses lack hits, and say so. A store is down, lagging or overloaded, and worthwise status shows which.
+      - alert: WorthwiseEmbedderDown
+        expr: max(worthwise_problems{kind="embedder_failing"}) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No embedder call of {{ $value }} nodes succeeds"
+          description: >-
+            Nothing new becomes searchable, or text queries fail. Waiting chunks are kept. worthwise status names the
+            nodes, and their logs have the cause.
       - alert: WorthwiseEmbedderMisconfigured
         expr: sum by (pool) (increase(worthwise_embedder_failures_total{kind="configuration"}[5m])) > 0
         for: 1m
@@ -211,13 +263,14 @@ groups:
             difference persists, keep a copy of the data directory of the store node for a bug report, and start the
             node with an empty one.
       - alert: WorthwiseBackupLagging
-        expr: worthwise_backup_lag_seconds > 300 or worthwise_backup_failing > 0
+        # The window bridges a change of the controller's leader.
+        expr: max(max_over_time(worthwise_problems{kind=~"backup_failing|backup_lagging"}[1m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The backup is behind or keeps failing"
           description: >-
-            A disaster would lose more writes than usual. worthwise backup status names the cause.
+            A disaster would lose more writes than usual. worthwise status names the cause.
       - alert: WorthwiseCertificateExpiring
         expr: worthwise_tls_certificate_expiry_seconds - time() < 30 * 86400
         labels: { severity: warning }

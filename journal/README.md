@@ -161,6 +161,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Tests and checks
 
 - [Open leads](open-leads.md)
+- [One list of problems](one-list-of-problems.md)
 - [Changes to the tests of release `e4d6857`](changed-tests.md)
 - [Checking the checks](test-review.md)
 - [An independent check of the promises](independent-check.md)

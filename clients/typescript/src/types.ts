@@ -203,6 +203,8 @@ export interface SearchResponse {
 export type Store = "log" | "text" | "metadata" | "vector";
 
 export interface ClusterStatus {
+  /** Empty in a healthy cluster. A gateway of release 0.2.0 omits it. */
+  problems?: { kind: string; severity: "warning" | "critical"; count: number; summary: string; detail: string }[];
   cluster_version: number | null;
   nodes: {
     name: string;

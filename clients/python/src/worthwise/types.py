@@ -228,7 +228,17 @@ class FailureDomainStatus(TypedDict):
     detail: str | None
 
 
+class ClusterProblem(TypedDict):
+    kind: str
+    severity: Literal["warning", "critical"]
+    count: int
+    summary: str
+    detail: str
+
+
 class ClusterStatus(TypedDict):
+    # Empty in a healthy cluster. A gateway of release 0.2.0 omits it.
+    problems: NotRequired[list[ClusterProblem]]
     cluster_version: int | None
     nodes: list[NodeStatus]
     shards: list[ShardStatus]

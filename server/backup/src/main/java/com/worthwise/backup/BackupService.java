@@ -16,6 +16,7 @@ import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.ControllerLink;
@@ -145,6 +146,12 @@ public final class BackupService implements RoleService, ControllerLink.Particip
                 "1 at the controller's leader while the backup cannot run, or an export, a manifest or the retention fails",
                 report -> report.getDetail().isEmpty() ? 0 : 1);
         node.controllerLink().addParticipant(this);
+    }
+
+    /** Call it only at the controller's leader, whose node coordinates the backup. */
+    public Optional<NodeProblem> findProblem() {
+        BackupOperations current = operations;
+        return BackupProblems.findProblem(current == null ? null : createReport(current), context.getSettings());
     }
 
     @Override

@@ -25,6 +25,7 @@ import com.worthwise.control.state.ControlSettings;
 import com.worthwise.control.state.EpochTable;
 import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
 import com.worthwise.protocol.message.ApiKeyHolders;
@@ -40,6 +41,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.PartitionReplacement;
 import com.worthwise.protocol.message.RegisterNodeRequest;
@@ -49,6 +51,8 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.VersionStatus;
+import com.worthwise.routing.health.ClusterProblems;
+import com.worthwise.routing.health.ProblemMonitor;
 import com.worthwise.routing.node.NodeTimeline;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -58,12 +62,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The controller during one term of leadership: it answers requests, and plans four times a second. */
 final class ControllerLeader {
     private static final Duration PLANNING_INTERVAL = Duration.ofMillis(250);
     private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(2);
+    private static final long PROBLEM_CHECK_INTERVAL_MILLIS = 2000;
     /** How long a status request is refused for want of a partition's first report. */
     private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
 
@@ -83,11 +90,21 @@ final class ControllerLeader {
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
+    private final ProblemMonitor problems;
+    private final Supplier<Optional<NodeProblem>> backupProblemSource;
+    private long nextProblemCheckMillis;
     private long overloadEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
 
-    ControllerLeader(LeaderContext context, List<String> seedAddresses, NodeTimeline timeline) {
+    ControllerLeader(
+            LeaderContext context,
+            List<String> seedAddresses,
+            NodeTimeline timeline,
+            ProblemMonitor problems,
+            Supplier<Optional<NodeProblem>> backupProblemSource) {
+        this.problems = problems;
+        this.backupProblemSource = backupProblemSource;
         this.seedAddresses = seedAddresses;
         this.context = context;
         cluster = ClusterObserver.createObserver(context);
@@ -118,6 +135,7 @@ final class ControllerLeader {
     void stop() {
         context.endTerm();
         context.metrics.resetGauges();
+        problems.setClusterProblems(List.of());
     }
 
     CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest heartbeat) {
@@ -143,12 +161,14 @@ final class ControllerLeader {
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
         ReplicaStatus controllerStatus = context.group.getStatus();
         Membership controllers = controllerStatus.membership();
+        NodeRecord stored = context.state.findNode(node.getAddress());
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .addAllAssignments(partitions.getAssignments(node.getAddress()))
                 .addAllControllerAddresses(controllers.listAddresses())
                 .putAllSilentNodeEpochs(silentNodeEpochs)
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
+                .setDrained(stored != null && stored.getDrained() && !stored.getLost())
                 .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
                 .setTimelineStatus(timelines.getStatus());
@@ -192,10 +212,9 @@ final class ControllerLeader {
                             RpcStatus.UNAVAILABLE, "partition " + partition.partitionId + " has not reported yet");
                 }
             }
-            return new StatusReport(cluster, operations, timelines)
-                    .createStatus(selected, range, bootstrap.getWaitReason()).toBuilder()
-                            .setClusterVersion(upgrades.getVersions().getActiveVersion())
-                            .build();
+            return createStatus(selected, range).toBuilder()
+                    .setClusterVersion(upgrades.getVersions().getActiveVersion())
+                    .build();
         });
     }
 
@@ -344,6 +363,7 @@ final class ControllerLeader {
                 .filter(registry::isDeclaredLost)
                 .toList();
         timelines.callSilentNodes();
+        updateProblems();
         if (!registry.isLivenessKnown()) {
             return;
         }
@@ -354,6 +374,19 @@ final class ControllerLeader {
         if (bootstrap.isFinished()) {
             planSteps();
         }
+    }
+
+    private void updateProblems() {
+        if (context.getNowMillis() >= nextProblemCheckMillis) {
+            nextProblemCheckMillis = context.getNowMillis() + PROBLEM_CHECK_INTERVAL_MILLIS;
+            problems.setClusterProblems(ClusterProblems.listProblems(
+                    createStatus(partitions.listPartitions(KeyRanges.ALL_KEYS), KeyRanges.ALL_KEYS)));
+        }
+    }
+
+    private ClusterStatus createStatus(List<TrackedPartition> selected, KeyRange range) {
+        return new StatusReport(cluster, operations, timelines)
+                .createStatus(selected, range, bootstrap.getWaitReason(), backupProblemSource.get());
     }
 
     private void planSteps() {

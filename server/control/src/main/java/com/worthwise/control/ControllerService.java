@@ -29,6 +29,7 @@ import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.LocatePartitionRequest;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.routing.ControllerLink;
@@ -52,9 +53,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +83,8 @@ public final class ControllerService implements RoleService {
     private volatile GroupMembership witnessedMembership = GroupMembership.getDefaultInstance();
     private volatile @Nullable LocalReplicas<ControllerStateMachine> replicas;
 
+    private volatile Supplier<Optional<NodeProblem>> backupProblemSource = Optional::empty;
+
     // Confined to the loop.
     private @Nullable ControllerLeader leader;
 
@@ -95,6 +100,11 @@ public final class ControllerService implements RoleService {
                 context.controllerLink().getSeedAddresses(),
                 environment.getSettings().get(ControlSettings.EXPECTED_NODE_COUNT),
                 seedHistory);
+    }
+
+    /** Call it before {@link #start}. {@code source} is called only while this node leads. */
+    public void setBackupProblemSource(Supplier<Optional<NodeProblem>> source) {
+        backupProblemSource = source;
     }
 
     /** Returns true if the node has no history. */
@@ -319,7 +329,9 @@ public final class ControllerService implements RoleService {
                 leader = new ControllerLeader(
                         new LeaderContext(environment, loop, group, state, metrics),
                         context.controllerLink().getSeedAddresses(),
-                        context.timeline());
+                        context.timeline(),
+                        context.problems(),
+                        backupProblemSource);
                 leader.start();
             });
         }

@@ -14,10 +14,12 @@ import com.worthwise.control.planner.PlannerLimits;
 import com.worthwise.control.planner.Transitions;
 import com.worthwise.control.planner.VoterPlacement;
 import com.worthwise.control.recovery.TimelineMonitor;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.ClusterStatus;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.Replica;
@@ -30,12 +32,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Builds one {@link ClusterStatus}. */
 final class StatusReport {
     private static final int FINISHED_OPERATION_COUNT = 5;
+    /** How long the replicas of a new partition may take to report. */
+    private static final long NEW_PARTITION_MILLIS = 3000;
 
     private final ClusterObserver cluster;
     private final NodeRegistry registry;
@@ -55,9 +60,13 @@ final class StatusReport {
     }
 
     /** Returns all nodes, and the shards of {@code partitions} that overlap {@code range}, by store and key. */
-    ClusterStatus createStatus(List<TrackedPartition> partitions, KeyRange range, String placementWaitReason) {
+    ClusterStatus createStatus(
+            List<TrackedPartition> partitions,
+            KeyRange range,
+            String placementWaitReason,
+            Optional<NodeProblem> backupProblem) {
         status.setControllerLeaderName(registry.getName(cluster.context().getAddress()));
-        addNodes();
+        addNodes(backupProblem);
         if (!placementWaitReason.isEmpty()) {
             status.addOperationsBuilder()
                     .setOperationId("placement")
@@ -67,7 +76,7 @@ final class StatusReport {
         status.addAllOperations(operations.listRunningStatuses())
                 .addAllFinishedOperations(operations.listFinishedStatuses(FINISHED_OPERATION_COUNT));
         addController();
-        partitions.forEach(this::addPartition);
+        partitions.forEach(partition -> addPartition(partition, range));
         for (Role store : ShardTables.STORE_ROLES) {
             for (TrackedPartition partition : partitions) {
                 if (partition.descriptor != null) {
@@ -78,13 +87,13 @@ final class StatusReport {
         return status.addAllFailureDomains(domainLosses.listDomains()).build();
     }
 
-    private void addNodes() {
+    private void addNodes(Optional<NodeProblem> backupProblem) {
         Set<String> drainingAddresses = operations.listDrainingAddresses();
         registry.getNodes().stream()
                 .sorted(Comparator.comparing(node -> node.descriptor.getName()))
                 .forEach(node -> {
                     String address = node.descriptor.getAddress();
-                    status.addNodesBuilder()
+                    ClusterStatus.Node.Builder entry = status.addNodesBuilder()
                             .setNode(node.descriptor.toBuilder().clearIncarnation())
                             .setVersions(node.versions)
                             .setState(
@@ -100,6 +109,12 @@ final class StatusReport {
                             .addAllQuarantinedReplicas(node.quarantinedReplicaNames)
                             .setFreeDiskBytes(node.freeDiskBytes)
                             .setTotalDiskBytes(node.totalDiskBytes);
+                    if (registry.getHealth(address).isUp()) {
+                        entry.addAllProblems(node.problems);
+                    }
+                    if (address.equals(cluster.context().getAddress())) {
+                        backupProblem.ifPresent(entry::addProblems);
+                    }
                 });
     }
 
@@ -111,7 +126,7 @@ final class StatusReport {
         return cluster.context().getNowMillis() <= cluster.context().limits.failureTimeoutMillis() ? "unknown" : "down";
     }
 
-    private void addPartition(TrackedPartition partition) {
+    private void addPartition(TrackedPartition partition, KeyRange range) {
         GroupView group = partition.group.createView(registry);
         ClusterStatus.Shard.Builder shard = status.addShardsBuilder()
                 .setStore(Role.LOG)
@@ -119,7 +134,14 @@ final class StatusReport {
                 .setEpoch(partition.location.getEpoch())
                 .setRange(partition.location.getRange())
                 .setLeaderName(group.leaderAddress().isEmpty() ? "" : registry.getName(group.leaderAddress()))
-                .setWritesPerSecond(partition.group.getStatus().getWritesPerSecond());
+                .setWritesPerSecond(partition.group.getStatus().getWritesPerSecond())
+                .setAwaitsRestore(partition.group.getStatus().getAwaitsRestore())
+                .addAllFencedWorkspaceKeys(partition.group.getStatus().getFencedWorkspaceKeysList().stream()
+                        .filter(key -> KeyRanges.containsKey(range, key))
+                        .toList())
+                // Every partition is new to a new leader.
+                .setAwaitsFirstReports(partition.createdMillis > NEW_PARTITION_MILLIS
+                        && cluster.context().getNowMillis() - partition.createdMillis < NEW_PARTITION_MILLIS);
         List<String> servingAddresses = new ArrayList<>();
         for (MemberView member : group.members()) {
             ClusterStatus.ShardReplica.Builder replica =

@@ -168,7 +168,12 @@ final class PartitionReplica implements StateMachine {
         AppliedState applied = state.getApplied();
         PartitionReplicaStatus.Builder heartbeat = status.toHeartbeatStatus()
                 .setAppliedVersion(applied.getAppliedVersion())
-                .setSizeBytes(sizeBytes);
+                .setSizeBytes(sizeBytes)
+                .setAwaitsRestore(applied.position().getRestore().getLoading());
+        applied.position()
+                .getRestore()
+                .getFencesList()
+                .forEach(fence -> heartbeat.addFencedWorkspaceKeys(fence.getWorkspaceKey()));
         LeaderWriter current = writer;
         heartbeat.setLeader(status.leader() && current != null);
         if (status.leader() && current != null) {

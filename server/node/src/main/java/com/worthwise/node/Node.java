@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.routing.erasure.NodeEraser;
+import com.worthwise.routing.health.ProblemKind;
 import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.routing.node.LogStallMonitor;
 import com.worthwise.routing.node.NodeContext;
@@ -28,6 +29,7 @@ import com.worthwise.vector.VectorStoreFactory;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -83,6 +85,7 @@ public final class Node {
                     new RaftHost(environment, context.fileTransfers(), context.controllerLink()::registerNode);
             raftHost.setImpairmentSource(context.health()::isImpaired);
             controller = new ControllerService(context, raftHost, seedHistory);
+            controller.setBackupProblemSource(backup::findProblem);
             services.add(controller);
             LogService log = new LogService(context, raftHost);
             services.add(log);
@@ -148,6 +151,12 @@ public final class Node {
         if (gateway != null) {
             stallMonitor.start();
         }
+        context.problems().setStallReasonSource(stallMonitor::getStallReason);
+        context.problems().addSource(eraser::findProblem);
+        context.problems()
+                .addSource(() -> Optional.of(describeTimelineConflict())
+                        .filter(conflict -> !conflict.isEmpty())
+                        .map(ProblemKind.TIMELINE_CONFLICT::createNodeProblem));
         context.controllerLink().addParticipant(eraser);
         context.controllerLink().start();
         startMillis = getNowMillis();
@@ -192,9 +201,13 @@ public final class Node {
         return context.health().getFault();
     }
 
-    /** Returns true if every local replica serves, so that another node may be restarted. */
+    /** Returns true if every local replica serves and the log is reachable, so that another node may be restarted. */
     public boolean areReplicasReady() {
-        return started && !stopping && getFault().isEmpty() && services.stream().allMatch(RoleService::isReady);
+        return started
+                && !stopping
+                && getFault().isEmpty()
+                && !context.router().getReachability().isCutOff()
+                && services.stream().allMatch(RoleService::isReady);
     }
 
     /** Returns the handler of the HTTP API, or null without the gateway role. */

@@ -44,6 +44,7 @@ public final class ControllerLink {
     private final ReplicaGroupClient controller;
     private final List<Participant> participants = new ArrayList<>();
     private List<String> controllerAddresses;
+    private boolean wasMember;
     private final IntervalLimiter failureLogLimiter = new IntervalLimiter(FAILURE_LOG_INTERVAL.toMillis());
 
     /** A role that reports to the controller. It is called on the link's loop and must not block. */
@@ -63,6 +64,7 @@ public final class ControllerLink {
         this.seedAddresses = List.copyOf(seedAddresses);
         loop = environment.createEventLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
+        wasMember = !controllerAddresses.isEmpty();
         controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false, _ -> false);
     }
 
@@ -113,6 +115,7 @@ public final class ControllerLink {
                 .setNode(node)
                 .setMaxReplicaCount(maxReplicaCount)
                 .setNeverJoined(controllerAddresses.isEmpty())
+                .setWasMember(wasMember)
                 .setFreeDiskBytes(environment.getDisk().getFreeBytes())
                 .setTotalDiskBytes(environment.getDisk().getTotalBytes());
         participants.forEach(participant -> participant.addToHeartbeat(heartbeat));
@@ -128,6 +131,7 @@ public final class ControllerLink {
                                 null);
                         return;
                     }
+                    recordMembership(response.getDrained());
                     updateControllerAddresses(response.getControllerAddressesList());
                     participants.forEach(participant -> participant.handleHeartbeatResponse(response));
                     loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
@@ -137,6 +141,16 @@ public final class ControllerLink {
                     participants.forEach(Participant::handleHeartbeatFailure);
                     loop.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeat);
                 });
+    }
+
+    /** An empty data directory at a drained address is a member once the controller has stored its registration. */
+    private void recordMembership(boolean drained) {
+        if (!drained) {
+            wasMember = true;
+        } else if (wasMember
+                && failureLogLimiter.tryAcquire(environment.getClock().getMonotonicMillis())) {
+            LOGGER.warn("a drain has removed this node: stop it. It joins again only with an empty data directory");
+        }
     }
 
     private void reportFailure(RpcException failure) {

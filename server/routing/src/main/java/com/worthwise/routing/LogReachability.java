@@ -42,10 +42,20 @@ public final class LogReachability implements ControllerLink.Participant {
 
     /** Returns true if the controller does not answer, and a majority of each partition is silent. */
     public boolean isCutOff() {
-        return !silentAddresses.isEmpty()
-                && memberSource.get().stream()
-                        .allMatch(members ->
-                                2 * members.stream().filter(this::isSilent).count() > members.size());
+        return !silentAddresses.isEmpty() && memberSource.get().stream().allMatch(this::isMajoritySilent);
+    }
+
+    public int countPartitions() {
+        return memberSource.get().size();
+    }
+
+    /** Returns 0 while the controller answers. */
+    public int countPartitionsWithoutMajority() {
+        return (int) memberSource.get().stream().filter(this::isMajoritySilent).count();
+    }
+
+    private boolean isMajoritySilent(List<String> members) {
+        return 2 * members.stream().filter(this::isSilent).count() > members.size();
     }
 
     public List<String> listMemberAddresses() {

@@ -215,7 +215,8 @@ public final class LocalCluster {
     public boolean waitUntilHealthy(Duration timeout) {
         int nodeCount = readLayout().listActiveNodes().size();
         return waitForStatus(
-                timeout, status -> status.isHealthy() && status.nodes().size() >= nodeCount);
+                timeout,
+                status -> status.isEveryReplicaServing() && status.nodes().size() >= nodeCount);
     }
 
     /** Adds and starts a node, and returns its name. */

@@ -4,17 +4,21 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes, the shards (log partitions included) and the running operations. */
+/** The nodes, the shards (log partitions included), the running operations and the problems, which a gateway of release 0.2.0 omits. */
 public record ClusterStatus(
         List<Node> nodes,
         List<Shard> shards,
         List<Operation> operations,
         List<FailureDomain> failureDomains,
-        @Nullable Integer clusterVersion) {
+        @Nullable Integer clusterVersion,
+        @Nullable List<ClusterProblem> problems) {
     public ClusterStatus {
         operations = operations == null ? List.of() : operations;
         failureDomains = failureDomains == null ? List.of() : failureDomains;
     }
+
+    /** All {@code count} occurrences of one {@code kind}. {@code severity} is warning or critical. */
+    public record ClusterProblem(String kind, String severity, int count, String summary, String detail) {}
 
     /** Unless the cluster would keep serving without this domain, {@code detail} names one component that would not. */
     public record FailureDomain(
@@ -67,9 +71,15 @@ public record ClusterStatus(
         }
     }
 
-    /** Returns whether there are shards, every node is up and every replica serves. */
+    /** Returns whether {@link #isEveryReplicaServing}, and the cluster has no other problem. */
     @JsonIgnore
     public boolean isHealthy() {
+        return isEveryReplicaServing() && (problems == null || problems.isEmpty());
+    }
+
+    /** Returns whether there are shards, every node is up and every replica serves. */
+    @JsonIgnore
+    public boolean isEveryReplicaServing() {
         return !shards.isEmpty()
                 && nodes.stream().allMatch(node -> node.state().equals("up"))
                 && shards.stream().flatMap(shard -> shard.replicas().stream()).allMatch(Replica::isServing);

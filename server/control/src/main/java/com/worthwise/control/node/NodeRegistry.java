@@ -84,8 +84,7 @@ public final class NodeRegistry {
      */
     public void recordHeartbeat(HeartbeatRequest heartbeat) {
         NodeDescriptor descriptor = heartbeat.getNode();
-        NodeRecord record = context.state.findNode(descriptor.getAddress());
-        if (record != null && record.getDrained() && record.getNode().getIncarnation() == descriptor.getIncarnation()) {
+        if (isRemovedNode(heartbeat)) {
             removeNode(descriptor.getAddress());
             return;
         }
@@ -130,6 +129,7 @@ public final class NodeRegistry {
         }
         node.versions = heartbeat.getVersions();
         node.traffic = heartbeat.getTraffic();
+        node.problems = heartbeat.getProblemsList();
         node.freeDiskBytes = heartbeat.getFreeDiskBytes();
         node.vectorCapacity = heartbeat.getVectorCapacity();
         node.models = heartbeat.getModelsList();
@@ -140,6 +140,15 @@ public final class NodeRegistry {
             node.stableAtMillis = Math.max(node.stableAtMillis, nowMillis + balanceDelayMillis);
         }
         saveNode(node);
+    }
+
+    /** Returns true if a drain has removed the sender, and it has not started with an empty data directory. */
+    public boolean isRemovedNode(HeartbeatRequest heartbeat) {
+        NodeRecord record = context.state.findNode(heartbeat.getNode().getAddress());
+        return record != null
+                && record.getDrained()
+                && (record.getNode().getIncarnation() == heartbeat.getNode().getIncarnation()
+                        || (heartbeat.getWasMember() && !record.getLost()));
     }
 
     /** Returns true if an operator declared the sender lost, and it has not started with an empty data directory. */
@@ -272,11 +281,18 @@ public final class NodeRegistry {
         context.metrics.upNodeCount.set((long) nodesByAddress.size() - downAddresses.size());
     }
 
-    /** Adds to {@code command} the record that keeps the running process at {@code address} out of the registry. */
-    public void addDrainedRecord(ControllerCommand.Builder command, String address) {
+    /** Adds to {@code command} the record that keeps {@code address} out of the registry, and says if its files are {@code erased}. */
+    public void addDrainedRecord(ControllerCommand.Builder command, String address, boolean erased) {
         TrackedNode node = nodesByAddress.get(address);
         if (node != null) {
-            command.addNodesBuilder().setNode(node.descriptor).setDrained(true);
+            command.addNodesBuilder()
+                    .setNode(
+                            erased
+                                    ? node.descriptor
+                                    : node.descriptor.toBuilder()
+                                            .clearIncarnation()
+                                            .build())
+                    .setDrained(true);
         }
         context.state.getNodes().stream()
                 .filter(NodeRecord::getDrained)

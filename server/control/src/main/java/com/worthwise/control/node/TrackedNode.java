@@ -4,6 +4,7 @@ import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.ModelRecord;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.NodeTraffic;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.StoreReplicaStatus;
@@ -56,6 +57,7 @@ public final class TrackedNode {
     public long freeDiskBytes;
     public long totalDiskBytes;
     public List<String> quarantinedReplicaNames = List.of();
+    public List<NodeProblem> problems = List.of();
     public VersionStatus versions = VersionStatus.getDefaultInstance();
     public NodeTraffic traffic = NodeTraffic.getDefaultInstance();
     public ErasureStatus erasure = ErasureStatus.getDefaultInstance();

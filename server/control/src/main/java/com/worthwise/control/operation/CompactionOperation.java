@@ -21,12 +21,16 @@ import java.util.Map;
  * that it is assigned. A replica that is created later then copies from erased ones only.
  */
 final class CompactionOperation extends Operation {
+    private static final int MAX_LISTED_NAME_COUNT = 20;
+
+    private final RemovedNodes removedNodes;
     private final Map<String, Stall> stallsByAddress = new HashMap<>();
 
     private record Stall(float progress, long startMillis) {}
 
-    CompactionOperation(ClusterObserver cluster, OperationRecord record) {
+    CompactionOperation(ClusterObserver cluster, OperationRecord record, RemovedNodes removedNodes) {
         super(cluster, record);
+        this.removedNodes = removedNodes;
     }
 
     @Override
@@ -59,15 +63,27 @@ final class CompactionOperation extends Operation {
             finishOperation(
                     OperationStatus.State.SUCCEEDED,
                     "erased removed content from every replica"
-                            + (absentNames.isEmpty()
-                                    ? ""
-                                    : ". These nodes are down and hold no replica, and erase their files when they return: "
-                                            + String.join(", ", absentNames)));
+                            + formatCaveat(
+                                    "These nodes are down and hold no replica, and erase their files when they return",
+                                    absentNames)
+                            + formatCaveat(
+                                    "The files of these removed nodes were not erased, so wipe or destroy their disks",
+                                    removedNodes.listUnerasedNames()));
         } else {
             record.getStatusBuilder().setProgress((float)
                     (1 - remainingShare / cluster.registry().getNodes().size()));
             setDetail("waiting for " + waitReasons.size() + " nodes: " + waitReasons.getFirst());
         }
+    }
+
+    /** Returns a sentence that starts with {@code description}, or an empty string without {@code names}. */
+    private static String formatCaveat(String description, List<String> names) {
+        int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
+        return names.isEmpty()
+                ? ""
+                : ". " + description + ": "
+                        + String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_NAME_COUNT)))
+                        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
     }
 
     /** Also fails the operation if {@code node} has been unable to erase for the stall timeout. */

@@ -24,6 +24,7 @@ final class DrainOperation extends Operation {
     private final Supplier<Set<String>> drainingAddresses;
     private int remainingCount;
     private boolean erasing;
+    private boolean erased;
 
     DrainOperation(ClusterObserver cluster, OperationRecord record, Supplier<Set<String>> drainingAddresses) {
         super(cluster, record);
@@ -78,16 +79,26 @@ final class DrainOperation extends Operation {
         int replicaCount = cluster.countReplicas(address);
         TrackedNode node = cluster.registry().findNode(address);
         erasing = replicaCount == 0;
+        boolean up = cluster.registry().getHealth(address).isUp();
         if (erasing
                 && node != null
-                && cluster.registry().getHealth(address).isUp()
+                && up
                 && (node.hasReplicas() || !node.hasErased(record.getStatus().getOperationId()))) {
             String waitReason = node.erasure.getWaitReason();
             setDetail("node " + name + " " + (waitReason.isEmpty() ? "is erasing its files" : waitReason));
             return;
         }
         if (replicaCount == 0) {
-            finishOperation(OperationStatus.State.SUCCEEDED, "node " + name + " holds no replica and can be stopped");
+            erased = up;
+            // A concurrent drain of the same node has removed it, and has reported on its files.
+            finishOperation(
+                    OperationStatus.State.SUCCEEDED,
+                    node == null
+                            ? "node " + name + " has already been removed"
+                            : up
+                                    ? "node " + name + " holds no replica and can be stopped"
+                                    : "node " + name + " is removed, but it is down, so its files are not erased."
+                                            + " Start it, which erases them, or wipe or destroy its disk");
             return;
         }
         if (replicaCount < remainingCount) {
@@ -118,7 +129,7 @@ final class DrainOperation extends Operation {
 
     @Override
     void addFinalChanges(ControllerCommand.Builder command) {
-        cluster.registry().addDrainedRecord(command, address);
+        cluster.registry().addDrainedRecord(command, address, erased);
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class OperationManager {
 
     private final SplitBackoff splitBackoff;
     private final ErasureRequests erasureRequests;
+    private final RemovedNodes removedNodes;
     private final Reembeddings reembeddings;
     private final Set<String> startingDrainAddresses = new HashSet<>();
     private int startingCount;
@@ -58,6 +59,7 @@ public final class OperationManager {
         context = cluster.context();
         splitBackoff = new SplitBackoff(context);
         erasureRequests = new ErasureRequests(context.state);
+        removedNodes = new RemovedNodes(cluster);
         reembeddings = new Reembeddings(cluster, operations.values());
         adoptOperations();
     }
@@ -188,7 +190,9 @@ public final class OperationManager {
                         .build());
             }
         }
-        return Optional.ofNullable(erasureRequests.findRequest(heartbeat.getErasure()));
+        return removedNodes
+                .advanceErasure(heartbeat)
+                .or(() -> Optional.ofNullable(erasureRequests.findRequest(heartbeat.getErasure())));
     }
 
     public List<PendingSplit> listPendingSplits() {
@@ -244,7 +248,7 @@ public final class OperationManager {
         return switch (record.getKindCase()) {
             case SPLIT -> new SplitOperation(cluster, record, splitBackoff);
             case VERIFICATION -> new VerificationOperation(cluster, record);
-            case COMPACTION -> new CompactionOperation(cluster, record);
+            case COMPACTION -> new CompactionOperation(cluster, record, removedNodes);
             case DRAINED_ADDRESS -> new DrainOperation(cluster, record, this::listDrainingAddresses);
             case REEMBEDDING -> reembeddings.createOperation(record);
             case RESTORE, KIND_NOT_SET ->

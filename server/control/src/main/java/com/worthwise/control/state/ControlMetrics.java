@@ -3,8 +3,6 @@ package com.worthwise.control.state;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.Step;
 import com.worthwise.protocol.message.OperationStatus;
-import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VerificationCounts;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -22,10 +20,7 @@ public final class ControlMetrics {
     public final AtomicLong upNodeCount;
     public final AtomicLong downNodeCount;
     final AtomicLong partitionCount;
-    final AtomicLong leaderlessPartitionCount;
     final AtomicLong shardCount;
-    final AtomicLong degradedShardCount;
-    final AtomicLong unavailableShardCount;
     final AtomicLong transitionCount;
     public final AtomicLong runningOperationCount;
     public final Counter heartbeats;
@@ -42,11 +37,7 @@ public final class ControlMetrics {
         upNodeCount = createGauge("nodes.up", "Nodes that send heartbeats");
         downNodeCount = createGauge("nodes.down", "Registered nodes that send no heartbeats");
         partitionCount = createGauge("partitions", "Log partitions");
-        leaderlessPartitionCount = createGauge("partitions.leaderless", "Log partitions without a leader");
         shardCount = createGauge("shards", "Store shards");
-        degradedShardCount =
-                createGauge("shards.degraded", "Store shards and log partitions with a replica that does not serve");
-        unavailableShardCount = createGauge("shards.unavailable", "Store shards without a serving replica");
         transitionCount = createGauge("transitions", "Running splits, moves and repairs of store shards");
         runningOperationCount =
                 createGauge("operations.running", "Running splits, verifications, drains and compactions");
@@ -81,33 +72,13 @@ public final class ControlMetrics {
     }
 
     public void updateShardGauges(List<PartitionView> partitions) {
-        long leaderlessCount = 0;
-        long totalShardCount = 0;
-        long degradedCount = 0;
-        long unavailableCount = 0;
-        long totalTransitionCount = 0;
-        for (PartitionView partition : partitions) {
-            leaderlessCount += partition.group().leaderAddress().isEmpty() ? 1 : 0;
-            degradedCount +=
-                    partition.group().members().stream().allMatch(member -> member.learner() || member.caughtUp())
-                            ? 0
-                            : 1;
-            totalTransitionCount += partition.descriptor().getTransitionsCount();
-            totalShardCount += partition.descriptor().getShardsCount();
-            for (ShardDescriptor shard : partition.descriptor().getShardsList()) {
-                long servingCount = shard.getReplicasList().stream()
-                        .filter(replica -> partition.hasState(replica, StoreReplicaStatus.State.SERVING))
-                        .count();
-                degradedCount += servingCount < shard.getReplicasCount() ? 1 : 0;
-                unavailableCount += servingCount == 0 ? 1 : 0;
-            }
-        }
         partitionCount.set(partitions.size());
-        leaderlessPartitionCount.set(leaderlessCount);
-        shardCount.set(totalShardCount);
-        degradedShardCount.set(degradedCount);
-        unavailableShardCount.set(unavailableCount);
-        transitionCount.set(totalTransitionCount);
+        shardCount.set(partitions.stream()
+                .mapToLong(partition -> partition.descriptor().getShardsCount())
+                .sum());
+        transitionCount.set(partitions.stream()
+                .mapToLong(partition -> partition.descriptor().getTransitionsCount())
+                .sum());
     }
 
     public void resetGauges() {

@@ -17,6 +17,8 @@ import com.worthwise.protocol.message.GetClusterStatusRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartOperationRequest;
+import com.worthwise.routing.health.Problem;
+import com.worthwise.routing.health.ProblemMonitor;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's status and its long-running operations. */
@@ -33,12 +36,14 @@ public final class ClusterApi {
     private static final List<Role> SPLITTABLE_ROLES = List.of(Role.LOG, Role.TEXT, Role.METADATA, Role.VECTOR);
 
     private final ControllerCalls controller;
-    private final PartitionReader reader;
     private final Supplier<String> timelineConflict;
+    private final ErasureTargetCheck workspaces;
+    private final ProblemMonitor problems;
 
     public ClusterApi(NodeContext context) {
         controller = new ControllerCalls(context);
-        reader = new PartitionReader(context);
+        workspaces = new ErasureTargetCheck(new PartitionReader(context));
+        problems = context.problems();
         timelineConflict = context.timeline()::describeConflict;
     }
 
@@ -53,6 +58,9 @@ public final class ClusterApi {
                 .build();
         return controller
                 .readState(ControlMethods.GET_CLUSTER_STATUS, statusRequest, ErrorCode.UNAVAILABLE)
+                .exceptionally(failure -> {
+                    throw describeOutage(ApiException.fromFailure(failure));
+                })
                 .thenApply(status -> JsonOutput.createResponse(200, json -> StatusJson.writeCluster(json, status)));
     }
 
@@ -87,14 +95,16 @@ public final class ClusterApi {
     }
 
     public CompletableFuture<HttpResponse> startVerification(ApiRequest request) {
-        return requireWrittenWorkspace(parseWorkspaceKey(request))
+        return workspaces
+                .requireWrittenWorkspace(parseWorkspaceKey(request))
                 .thenCompose(workspaceKey -> startOperation(StartOperationRequest.newBuilder()
                         .setVerification(
                                 StartOperationRequest.Verification.newBuilder().setWorkspaceKey(workspaceKey))));
     }
 
     public CompletableFuture<HttpResponse> startCompaction(ApiRequest request) {
-        return requireWrittenWorkspace(parseWorkspaceKey(request))
+        return workspaces
+                .requireWrittenWorkspace(parseWorkspaceKey(request))
                 .thenCompose(workspaceKey -> startOperation(StartOperationRequest.newBuilder()
                         .setCompaction(
                                 StartOperationRequest.Compaction.newBuilder().setWorkspaceKey(workspaceKey))));
@@ -143,21 +153,16 @@ public final class ClusterApi {
                         202, json -> json.writeStringField("operation_id", status.getOperationId())));
     }
 
-    /** An operation on a mistyped ID would succeed. A deleted workspace passes, and so does the empty key, which means all. */
-    private CompletableFuture<ByteString> requireWrittenWorkspace(ByteString workspaceKey) {
-        if (workspaceKey.isEmpty()) {
-            return CompletableFuture.completedFuture(workspaceKey);
+    /** Adds to the {@code failure} of a status request what this gateway can establish without the controller. */
+    private ApiException describeOutage(ApiException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+            return failure;
         }
-        return reader.checkVersions(workspaceKey, List.of(), List.of(), PartitionReader.DEFAULT_TIMEOUT_MILLIS)
-                .thenApply(check -> {
-                    if (check.getWorkspace().getLatestVersion() == 0) {
-                        throw new ApiException(
-                                ErrorCode.NOT_FOUND,
-                                "workspace " + ApiException.quoteInput(Keys.getWorkspaceId(workspaceKey))
-                                        + " does not exist");
-                    }
-                    return workspaceKey;
-                });
+        List<Problem> known = problems.listOutageProblems();
+        return ApiException.ofOutage(
+                known.stream().map(problem -> problem.detail() + "; ").collect(Collectors.joining())
+                        + failure.getMessage(),
+                json -> StatusJson.writeProblems(json, known));
     }
 
     private static ByteString parseWorkspaceKey(ApiRequest request) {

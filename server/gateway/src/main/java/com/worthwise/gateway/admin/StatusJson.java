@@ -13,7 +13,11 @@ import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RejectedDocument;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.routing.health.ClusterProblems;
+import com.worthwise.routing.health.Problem;
+import com.worthwise.routing.health.ProblemKind;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 
 /** Writes the controller's status messages in the form of the API. */
@@ -21,6 +25,7 @@ final class StatusJson {
     private StatusJson() {}
 
     static void writeCluster(JsonGenerator json, ClusterStatus status) throws IOException {
+        writeProblems(json, ClusterProblems.listProblems(status));
         writeOptionalName(json, "controller_leader", status.getControllerLeaderName());
         JsonOutput.writeOptionalField(
                 json, "cluster_version", status.getClusterVersion() != 0, status.getClusterVersion());
@@ -39,6 +44,16 @@ final class StatusJson {
         JsonOutput.writeObjectsField(json, "operations", status.getOperationsList(), StatusJson::writeOperation);
         JsonOutput.writeObjectsField(
                 json, "finished_operations", status.getFinishedOperationsList(), StatusJson::writeOperation);
+    }
+
+    static void writeProblems(JsonGenerator json, List<Problem> problems) throws IOException {
+        JsonOutput.writeObjectsField(json, "problems", problems, (_, problem) -> {
+            json.writeStringField("kind", problem.kind().formatName());
+            json.writeStringField("severity", problem.kind().formatSeverity());
+            json.writeNumberField("count", problem.count());
+            json.writeStringField("summary", problem.summary());
+            json.writeStringField("detail", problem.detail());
+        });
     }
 
     static void writeOperation(JsonGenerator json, OperationStatus status) throws IOException {
@@ -124,6 +139,12 @@ final class StatusJson {
         json.writeStringField("start_key", KeyRanges.formatKey(shard.getRange().getStartKey()));
         json.writeStringField("end_key", KeyRanges.formatKey(shard.getRange().getEndKey()));
         writeOptionalName(json, "leader", shard.getLeaderName());
+        writeOptionalName(
+                json,
+                "problem_severity",
+                ClusterProblems.classifyShard(shard)
+                        .map(ProblemKind::formatSeverity)
+                        .orElse(""));
         writeOptionalName(
                 json, "embedder", shard.getStore() == Role.VECTOR ? EmbedderNames.formatName(shard.getEmbedder()) : "");
         json.writeNumberField("writes_per_second", shard.getWritesPerSecond());

@@ -76,6 +76,11 @@ public final class ApiException extends RuntimeException {
         return new ApiException(code, detail, false, storedState);
     }
 
+    /** Returns a 503 with the further fields that {@code cause} writes. */
+    public static ApiException ofOutage(String detail, JsonOutput.FieldWriter cause) {
+        return new ApiException(ErrorCode.UNAVAILABLE, detail, ErrorCode.UNAVAILABLE.isRetryableRefusal(), cause);
+    }
+
     /** Returns a 404 that clients can tell from that of an absent document. */
     public static ApiException ofUnknownEndpoint(String detail) {
         return new ApiException(

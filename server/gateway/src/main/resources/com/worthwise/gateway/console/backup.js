@@ -9,19 +9,8 @@ import {
   updateChildren,
 } from "./view.js";
 
-// The threshold of the alert WorthwiseBackupLagging.
-const MAX_LAG_MILLIS = 300_000;
-
-/** Returns "failing", "foreign" or "behind", or null if the backup works or is disabled. */
-export function findBackupProblem({ state, lag_ms }) {
-  if (state === "failing" || state === "foreign") {
-    return state;
-  }
-  return state !== "disabled" && lag_ms > MAX_LAG_MILLIS ? "behind" : null;
-}
-
-/** `backup` is null if its status is unknown. */
-export function renderBackup(backup) {
+/** `backup` is null if its status is unknown. `problems` are those of the cluster. */
+export function renderBackup(backup, problems) {
   if (backup === null || backup.state === "disabled") {
     const [label, text] = backup
       ? ["disabled", "Set backup.url to start one."]
@@ -29,11 +18,12 @@ export function renderBackup(backup) {
     updateChildren(getElement("backup"), createBadge("warning", label), createElement("p", "muted", text));
     return;
   }
-  const problem = findBackupProblem(backup);
-  const severity = problem ? "bad" : backup.state === "running" ? "good" : "warning";
+  const isFailing = backup.state === "failing" || backup.state === "foreign";
+  const isBehind = !isFailing && problems.some(({ kind }) => kind === "backup_lagging");
+  const severity = isFailing || isBehind ? "bad" : backup.state === "running" ? "good" : "warning";
   const isRestorable = backup.newest_time !== null;
   const facts = createFacts({
-    State: createBadge(severity, problem ?? backup.state),
+    State: createBadge(severity, isBehind ? "behind" : backup.state),
     Cause: backup.detail || undefined,
     Location: backup.url,
     Restorable: isRestorable

@@ -1,7 +1,7 @@
 // Sign-in and polling.
 import { sendRequest, setApiKey } from "./api.js";
 import { renderBackup } from "./backup.js";
-import { renderHealth, trackNewPartitions } from "./health.js";
+import { renderHealth, renderProblemDetails } from "./health.js";
 import { renderNodes, renderTotals, renderZones } from "./nodes.js";
 import { lookUpPage } from "./page.js";
 import { appendSample } from "./plots.js";
@@ -16,14 +16,12 @@ const POLL_INTERVAL_MILLIS = 1000;
 const MAX_STATUS_DELAY_MILLIS = 2000;
 
 const NO_CONTROLLER_MESSAGE =
-  "The controller has no leader that this gateway can reach, so the status is unknown. Start the log nodes that are down." +
-  " Searches and writes do not need the controller.";
+  "The controller has no leader that this gateway can reach, so the status is unknown. Start the log nodes that are down.";
 
 let pollTimer;
 let knownNodes = [];
 let latestStatus = null;
 let workspaceRanges = {};
-let backup = null;
 let refreshingDetails = false;
 
 function showError(...parts) {
@@ -40,12 +38,11 @@ function setSignedIn(signedIn) {
 function renderCluster(status) {
   latestStatus = status;
   knownNodes = status.nodes;
-  trackNewPartitions(status);
   showError();
   setSignedIn(true);
   getElement("cluster").hidden = false;
   getElement("cluster").classList.remove("outdated");
-  renderHealth(status, backup);
+  renderHealth(status.problems);
   renderTotals(status);
   renderRanges(status, workspaceRanges.shards);
   renderNodes(status);
@@ -63,10 +60,7 @@ async function refreshDetails() {
     refreshTopWorkspaces(),
     sendRequest("/v1/admin/backup")
       .catch(() => null)
-      .then((report) => {
-        backup = report;
-        renderBackup(report);
-      }),
+      .then((report) => renderBackup(report, latestStatus.problems)),
     fetchWorkspaceRanges().then((ranges) => {
       workspaceRanges = ranges;
       renderRanges(latestStatus, ranges.shards);
@@ -85,6 +79,7 @@ function markOutdated() {
 }
 
 function renderFailure(error) {
+  renderProblemDetails(error.problem?.problems ?? []);
   if (error.status === 503) {
     showError(Object.assign(createElement("span", "", NO_CONTROLLER_MESSAGE), { title: error.message }));
   } else if (error.status) {
@@ -118,6 +113,7 @@ async function pollStatus() {
       getElement("cluster").hidden = true;
       getElement("results").replaceChildren();
       getElement("page").replaceChildren();
+      renderProblemDetails([]);
       getElement("health").replaceChildren(error.status === 403 ? createBadge("warning", "No admin scope") : "");
       return;
     }

@@ -1,6 +1,6 @@
 // The map of key ranges, the replicas of the selected range, and the operations.
 import { formatWorkspacePath, sendRequest } from "./api.js";
-import { classifyShard } from "./health.js";
+import { classifySeverity } from "./health.js";
 import {
   createBadge,
   createElement,
@@ -103,7 +103,7 @@ function updateButton(button, shard, operation) {
       : chunkCount === null
         ? "size unknown"
         : `${formatCount(chunkCount)} chunks`;
-  button.className = `range ${shard.store} ${classifyShard(shard)} ${operation ? "changing" : ""}`;
+  button.className = `range ${shard.store} ${classifySeverity(shard.problem_severity)} ${operation ? "changing" : ""}`;
   button.ariaPressed = String(formatShardKey(shard) === selectedKey);
   updateChildren(
     button,

@@ -10,7 +10,9 @@ import com.worthwise.protocol.message.ErasureStatus;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.health.ProblemKind;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.DiskException;
@@ -123,6 +125,15 @@ public final class NodeEraser implements ControllerLink.Participant {
         if (response.hasErasure() || requested != null) {
             loop.execute(() -> handleRequest(response.getErasure()));
         }
+    }
+
+    /** Returns a problem once the last complete erasure is older than {@code erasure.max_delay}. Thread-safe. */
+    public Optional<NodeProblem> findProblem() {
+        long overdueMillis = getOverdueMillis();
+        return overdueMillis == 0
+                ? Optional.empty()
+                : Optional.of(ProblemKind.ERASURE_OVERDUE.createNodeProblem("the erasure is " + overdueMillis / 1000
+                        + " s later than erasure.max_delay allows, and `worthwise compact` names the cause"));
     }
 
     /** Content that is removed just after one pass has started must be gone when the next one ends. */

@@ -3,6 +3,7 @@ package com.worthwise.routing.node;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.PartitionRouter;
+import com.worthwise.routing.health.ProblemMonitor;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.transfer.FileTransfers;
@@ -17,6 +18,7 @@ public record NodeContext(
         PeerDiscovery peerDiscovery,
         NodeTimeline timeline,
         NodeHealth health,
+        ProblemMonitor problems,
         WorkspaceMeter meter) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
@@ -31,10 +33,20 @@ public record NodeContext(
         peerDiscovery.registerHandlers();
         NodeHealth health = new NodeHealth(environment, router.getReachability(), node.getIncarnation());
         link.addParticipant(health);
+        ProblemMonitor problems = new ProblemMonitor(environment.getMeterRegistry(), router.getReachability());
+        link.addParticipant(problems);
         link.addParticipant(new VersionReporter(environment.getDisk().getClusterVersion()));
         WorkspaceMeter meter = new WorkspaceMeter(environment.getClock());
         meter.registerHandlers(environment);
         return new NodeContext(
-                environment, link, router, new FileTransfers(environment), peerDiscovery, timeline, health, meter);
+                environment,
+                link,
+                router,
+                new FileTransfers(environment),
+                peerDiscovery,
+                timeline,
+                health,
+                problems,
+                meter);
     }
 }

@@ -12,7 +12,6 @@ import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
-import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class BackupSimulationTest {
@@ -168,9 +166,6 @@ class BackupSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the status of a log replica does not report that its partition is loading a backup",
-            withExceptions = KnownFailure.class)
     void statusIsNotHealthyAfterAFailedRestore() {
         startSource();
         bucket.getObjects().subMap("data/", "data0").clear();
@@ -181,9 +176,7 @@ class BackupSimulationTest {
         int readStatus =
                 target.operator.sendRequest("GET", DOCUMENTS + "page-0", null).status();
         boolean isHealthy = target.operator.findStatus("").orElseThrow().isHealthy();
-        KnownFailure.runAssertion(() -> assertThat(isHealthy)
-                .as("isHealthy while a read gets %d", readStatus)
-                .isEqualTo(readStatus != 503));
+        assertThat(isHealthy).as("isHealthy while a read gets %d", readStatus).isEqualTo(readStatus != 503);
     }
 
     @Test

@@ -3,8 +3,10 @@ package com.worthwise.system.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.system.ClusterExtension;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,32 @@ final class UnknownWorkspaceTest {
         client.createWorkspace(workspaceId);
         runCommand(command).requireOutput();
         client.deleteWorkspace(workspaceId);
+        runCommand(command).requireOutput();
+    }
+
+    @Test
+    void deleteOfAMistypedIdFailsAndWritesNothing() {
+        assertThat(runCommand("delete notes").errors()).contains("nothing was deleted");
+        assertThat(client.getWorkspace(workspaceId)).isEmpty();
+
+        client.putDocument(workspaceId, "notes", DocumentWrite.ofText("private"));
+        assertThat(runCommand("delete ntoes").exitCode()).isEqualTo(1);
+        runCommand("delete notes").requireOutput();
+        runCommand("delete notes").requireOutput();
+        runCommand("delete later --source-version 5").requireOutput();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"compact", "verify"})
+    void commandFailsForAWorkspaceThatOnlyADeleteHasCreated(String command) {
+        client.deleteDocument(workspaceId, "absent");
+
+        CommandResult result = runCommand(command);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("documents that it never had");
+        client.putDocument(workspaceId, "notes", DocumentWrite.ofText("private"));
+        client.deleteDocument(workspaceId, "notes");
         runCommand(command).requireOutput();
     }
 

@@ -50,9 +50,11 @@ final class ConsoleTest {
     private static WorthwiseClient client;
     private static ChromeDriver browser;
     private static String consoleUrl;
+    private static Path backupDirectory;
 
     @BeforeAll
-    static void startClusterAndBrowser(@TempDir Path backupDirectory) {
+    static void startClusterAndBrowser(@TempDir Path directory) throws IOException {
+        backupDirectory = BackupOutage.createDirectory(directory);
         ChromeOptions options = new ChromeOptions()
                 .setBinary(findExecutable("chromium"))
                 .addArguments(
@@ -338,29 +340,6 @@ final class ConsoleTest {
     }
 
     @Test
-    void staysHealthyWhileTheReplicasOfASplitHaveNotReported() {
-        signInAsAdministrator();
-        Object texts = browser.executeAsyncScript("""
-                const [key, done] = arguments;
-                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
-                const { renderHealth, trackNewPartitions } = await import("/console/health.js");
-                const readHealth = (shard, state) => {
-                  shard.replicas.forEach((replica) => { replica.state = state; });
-                  trackNewPartitions(status);
-                  renderHealth(status);
-                  return document.getElementById("health").textContent;
-                };
-                done([
-                  readHealth(status.shards.at(-1), "ready_for_cut_over"),
-                  readHealth(status.shards.at(-1), "retired"),
-                  readHealth(Object.assign(status.shards[0], { shard_id: 9999, leader: null }), "starting"),
-                  readHealth(status.shards[0], "down"),
-                ]);
-                """, cluster.readClusterFile().readApiKey());
-        assertThat(texts).isEqualTo(List.of("Healthy", "Healthy", "Healthy", "Ranges unavailable"));
-    }
-
-    @Test
     void plotsRatesBelowOneRequestPerPartitionAndSearchLatency() {
         signInAsAdministrator();
         waitForText("#throughput-plot .u-legend", text -> text.endsWith("writes0searches0failures0"));
@@ -521,16 +500,15 @@ final class ConsoleTest {
     }
 
     @Test
-    void namesAFailingBackupAndAFullDisk() {
+    void namesAFailingBackupWithItsCause() throws IOException {
         signInAsAdministrator();
-        Object text = browser.executeAsyncScript("""
-                const [key, done] = arguments;
-                const status = await (await fetch("/v1/admin/cluster", { headers: { authorization: `Bearer ${key}` } })).json();
-                status.nodes[0].free_disk_bytes = 1000;
-                (await import("/console/health.js")).renderHealth(status, { state: "failing" });
-                done(document.getElementById("health").textContent);
-                """, cluster.readClusterFile().readApiKey());
-        assertThat(text).asString().endsWith("Disk nearly fullBackup failing");
+        try (BackupOutage _ = new BackupOutage(backupDirectory)) {
+            client.putDocument("unprotected", "page", DocumentWrite.ofText("not in the backup"));
+            waitForText("#health", text -> text.contains("Backup failing"));
+            waitForText("#problems", text -> text.matches("(?s).*Backup failing: node node-\\d: .+"));
+        }
+        waitForText("#health", text -> text.equals("Healthy"));
+        assertThat(findElement("#problems").isDisplayed()).isFalse();
     }
 
     @Test
@@ -564,7 +542,8 @@ final class ConsoleTest {
             waitForText("#error", text -> !text.isEmpty());
             assertThat(readText("#error"))
                     .startsWith("The controller has no leader")
-                    .doesNotContain("127.0.0.1");
+                    .doesNotContain("127.0.0.1", "do not need");
+            waitForText("#problems", text -> text.contains("Ranges unavailable: this node reaches no majority"));
         } finally {
             List.of("node-2", "node-3").forEach(cluster::resumeNode);
         }

@@ -65,7 +65,7 @@ final class MembershipFaults {
                     .filter(node -> node.roles().contains("log"))
                     .map(ClusterStatus.Node::name)
                     .toList();
-            return status.isHealthy()
+            return status.isEveryReplicaServing()
                     && LoadedCluster.isSettled(status)
                     && listControllerVoters().size() == (logNames.size() < 5 ? 3 : 5)
                     && logNames.stream().allMatch(name -> cluster.getNode(name).areReplicasReady());

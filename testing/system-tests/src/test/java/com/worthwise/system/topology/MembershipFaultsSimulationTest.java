@@ -38,6 +38,7 @@ class MembershipFaultsSimulationTest {
     private final List<String> events = new ArrayList<>();
     private final List<Runnable> recoveries = new ArrayList<>();
     private final Map<String, Runnable> cutsByName = new TreeMap<>();
+    private final List<String> namesWithDrainedDisk = new ArrayList<>();
     private RandomGenerator random;
     private LoadedCluster loaded;
     private SimulatedCluster cluster;
@@ -192,6 +193,8 @@ class MembershipFaultsSimulationTest {
             faults.drainNode(name);
             if (emptied) {
                 cluster.emptyDisk(name);
+            } else {
+                namesWithDrainedDisk.add(name);
             }
             stoppedNames.add(name);
         }
@@ -222,6 +225,16 @@ class MembershipFaultsSimulationTest {
         stoppedNames.forEach(cluster::startNode);
         stoppedNames.clear();
         faults.waitUntilRedundant();
+        // A drained node with its old disk has run beside the cluster until now, and joins only with an empty one.
+        if (!namesWithDrainedDisk.isEmpty()) {
+            assertThat(loaded.operator.waitUntilHealthy().nodes())
+                    .noneMatch(node -> namesWithDrainedDisk.contains(node.name()));
+            namesWithDrainedDisk.forEach(cluster::killNode);
+            namesWithDrainedDisk.forEach(cluster::emptyDisk);
+            namesWithDrainedDisk.forEach(cluster::startNode);
+            namesWithDrainedDisk.clear();
+            faults.waitUntilRedundant();
+        }
     }
 
     private void cutLinks(String name, List<String> peerNames) {

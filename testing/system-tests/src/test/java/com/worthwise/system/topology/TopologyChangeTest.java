@@ -107,7 +107,7 @@ class TopologyChangeTest {
         });
         loaded.load.startTraffic();
         loaded.waitForSuccess(loaded.startSplit("log"));
-        loaded.waitForStatus("the paused node to be down", status -> !status.isHealthy());
+        loaded.waitForStatus("the paused node to be down", status -> !status.isEveryReplicaServing());
         loaded.cluster.resumeNode(store + "-1");
         loaded.waitUntilSettled();
         loaded.checkPromises();

@@ -41,7 +41,7 @@ final class UnreachableNodeTest {
             cluster.waitFor(Duration.ofSeconds(1));
             ClusterStatus status = getStatus();
             assertThat(status.nodes()).allMatch(node -> node.state().equals("up"));
-            assertThat(status.isHealthy()).isFalse();
+            assertThat(status.isEveryReplicaServing()).isFalse();
             assertThat(status.shards())
                     .flatExtracting(ClusterStatus.Shard::replicas)
                     .allMatch(
@@ -81,7 +81,7 @@ final class UnreachableNodeTest {
     private void assertUnreachableNodeIsDown(String name) {
         cluster.waitFor(Duration.ofSeconds(30));
 
-        assertThat(getStatus().isHealthy()).isFalse();
+        assertThat(getStatus().isEveryReplicaServing()).isFalse();
         assertThat(getStatus().nodes())
                 .allMatch(node -> node.state().equals(node.name().equals(name) ? "down" : "up"));
         assertThat(cluster.getNode(name).isReadyForRequests()).isFalse();

@@ -65,9 +65,12 @@ public final class ClusterOperator {
         return reply.status() == 200 ? Optional.of(reply.parseBody(ClusterStatus.class)) : Optional.empty();
     }
 
+    /** Waits for the nodes and replicas only, so that a scenario can keep the embedder or the backup failing. */
     public ClusterStatus waitUntilHealthy() {
         return waitForValue(
-                "a healthy cluster", RECOVERY_TIMEOUT, () -> findStatus("").filter(ClusterStatus::isHealthy));
+                "a healthy cluster",
+                RECOVERY_TIMEOUT,
+                () -> findStatus("").filter(ClusterStatus::isEveryReplicaServing));
     }
 
     /** Waits until every replica serves and no operation runs. A node may be down if it has been replaced. */

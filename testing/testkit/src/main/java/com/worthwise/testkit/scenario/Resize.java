@@ -74,7 +74,7 @@ final class Resize implements Scenario {
                 () -> run.operator
                         .findStatus("")
                         .filter(current -> current.nodes().size() == nodeCount
-                                && current.isHealthy()
+                                && current.isEveryReplicaServing()
                                 && current.operations().isEmpty()
                                 && ReplicaBalance.isBalanced(current)
                                 && (run.scale < MIN_BYTE_CHECK_SCALE || ReplicaBalance.hasBalancedBytes(current))));

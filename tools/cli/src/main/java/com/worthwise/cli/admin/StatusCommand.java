@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show nodes, shards, lag and running operations.")
+@Command(name = "status", description = "Show nodes, shards, lag, running operations and problems.")
 public final class StatusCommand extends ClientCommand {
+    /** The newest cluster version of the first release whose nodes report their problems. */
+    private static final int PROBLEMS_VERSION = 5;
+
     @Option(
             names = {"-w", "--workspace"},
             paramLabel = "ID",
@@ -67,10 +70,27 @@ public final class StatusCommand extends ClientCommand {
                         .collect(Collectors.joining())
                 + formatClusterVersion(status)
                 + formatEmbedders(status)
-                + formatModelMismatches(status)
-                + (status.isHealthy()
-                        ? "Healthy: every node is up and every replica serves."
-                        : "Degraded: a node is not up or a replica does not serve.");
+                + formatProblems(status);
+    }
+
+    /** Only a cluster without any problem gets the word "Healthy". */
+    private static String formatProblems(ClusterStatus status) {
+        List<ClusterStatus.ClusterProblem> problems = status.problems();
+        String note = status.nodes().stream()
+                        .anyMatch(
+                                node -> node.maxClusterVersion() != null && node.maxClusterVersion() < PROBLEMS_VERSION)
+                ? "Nodes of release 0.2.0 report no problem of the backup, a restore or the erasure.\n"
+                : "";
+        if (problems == null ? status.isEveryReplicaServing() : problems.isEmpty()) {
+            return note + "Healthy: no problem is reported.";
+        }
+        return note
+                + (problems == null
+                        ? "Degraded: a node is not up or a replica does not serve."
+                        : problems.stream()
+                                .map(problem -> "  " + problem.severity() + " " + problem.kind() + ": "
+                                        + TerminalText.escapeLine(problem.detail()))
+                                .collect(Collectors.joining("\n", "Degraded:\n", "")));
     }
 
     private static String formatClusterVersion(ClusterStatus status) {
@@ -94,13 +114,6 @@ public final class StatusCommand extends ClientCommand {
         return names.stream().allMatch("default"::equals)
                 ? ""
                 : "Vectors of embedder " + String.join(" and ", names) + ".\n";
-    }
-
-    private static String formatModelMismatches(ClusterStatus status) {
-        return status.nodes().stream()
-                .filter(node -> node.modelMismatch() != null)
-                .map(node -> "Embedding has stopped on " + node.name() + ": " + node.modelMismatch() + "\n")
-                .collect(Collectors.joining());
     }
 
     private static List<String> formatShard(ClusterStatus.Shard shard) {
