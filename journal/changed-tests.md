@@ -438,3 +438,4 @@ The change was compiled, but not run.
 | `ClusterOperator.waitUntilHealthy`, and other callers of `isHealthy` | They call `isEveryReplicaServing`, which is the former `isHealthy` unchanged | |
 | `ConsoleTest.staysHealthyWhile*`, `namesAFailingBackupAndAFullDisk` | They gave invented statuses to console code that is [gone](one-list-of-problems.md). `ClusterProblemsTest` has their cases, and `namesAFailingBackupWithItsCause` breaks a real backup | |
 | `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must now [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | |
+| `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | |

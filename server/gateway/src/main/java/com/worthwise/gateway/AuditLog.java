@@ -3,6 +3,7 @@ package com.worthwise.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.worthwise.gateway.auth.Permissions;
+import com.worthwise.gateway.http.AuditFields;
 import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.runtime.http.HttpResponse;
 import java.net.URLEncoder;
@@ -25,15 +26,27 @@ final class AuditLog {
             RequestTrace trace,
             @Nullable Permissions permissions,
             HttpResponse response) {
+        return recordResponse(route, uri, null, trace, permissions, response);
+    }
+
+    /** The same for a request whose handler has run, and has named its target in {@code fields}. */
+    static HttpResponse recordResponse(
+            @Nullable Route route,
+            String uri,
+            @Nullable AuditFields fields,
+            RequestTrace trace,
+            @Nullable Permissions permissions,
+            HttpResponse response) {
         if (route != null && permissions != null && route.isAudited()) {
             String target = escapeBytes(uri);
             String workspaceId = route.extractParameters(target.split("\\?", 2)[0].split("/", -1))
                     .get("workspace_id");
             LOGGER.info(
-                    "audit: {} {}{} key_id={} status={}{}",
+                    "audit: {} {}{}{} key_id={} status={}{}",
                     route.method(),
                     target,
                     workspaceId == null ? "" : " workspace_id=\"" + workspaceId + "\"",
+                    fields == null ? "" : fields.formatFields(),
                     permissions.keyId(),
                     response.status(),
                     trace.requestId().isEmpty() ? "" : " request_id=" + escapeBytes(trace.requestId()));

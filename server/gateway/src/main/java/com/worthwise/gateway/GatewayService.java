@@ -12,6 +12,7 @@ import com.worthwise.gateway.console.ConsoleFiles;
 import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.AuditFields;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.RequestTiming;
 import com.worthwise.gateway.http.RequestTrace;
@@ -254,6 +255,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         String requestId = request.getRequestId();
         RequestTrace trace = request.getTrace();
         RequestTiming timing = request.getTiming();
+        AuditFields auditFields = route.isAudited() ? request.getAuditFields() : null;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(admitted -> callHandler(route, admitted, permissions, permit), executor)
                 .handle((result, failure) -> {
@@ -281,6 +283,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                     return AuditLog.recordResponse(
                             route,
                             uri,
+                            auditFields,
                             trace,
                             permissions,
                             serverTiming == null ? response : response.withHeader("server-timing", serverTiming));

@@ -16,6 +16,7 @@ import com.worthwise.runtime.memory.MemoryPlan;
 import com.worthwise.runtime.memory.NativeHeapTrimmer;
 import com.worthwise.runtime.memory.OffHeapBudget;
 import com.worthwise.runtime.network.Addresses;
+import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.server.NodeServer;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.storage.engine.LocalDisk;
@@ -54,13 +55,14 @@ public final class NodeProcess {
      *
      * @throws IllegalArgumentException if an option, a setting or the data directory is unusable
      */
-    public static void runNode(NodeOptions options, Callable<Settings> settingsSource) {
-        SettingsReloader reloader = new SettingsReloader(options.settings(), settingsSource);
+    public static void runNode(NodeOptions options, ReloadSignal reloadSignal, Callable<Settings> settingsSource) {
+        SettingsReloader reloader = new SettingsReloader(options.settings(), reloadSignal, settingsSource);
         SystemCalls.checkRequiredCalls();
         checkTemporaryDirectory();
         // Loading these subclasses under load would invalidate all compiled code that uses a buffer.
         List.of(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(0)).forEach(ByteBuffer::asReadOnlyBuffer);
         Settings settings = options.settings();
+        checkCertificate(options);
         ClusterSecret secret = loadSecret(settings);
         ClusterSecret nodeSecret = secret.deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         FileLock directoryLock = DataDirectory.lockDirectory(options.dataDirectory());
@@ -134,6 +136,23 @@ public final class NodeProcess {
         }
     }
 
+    /** Peers would only report that they cannot connect. An only seed may have no peer, and clients that use another name. */
+    private static void checkCertificate(NodeOptions options) {
+        if (!TlsContexts.isTlsEnabled(options.settings())) {
+            return;
+        }
+        try {
+            TlsContexts.checkHandshake(
+                    options.settings(),
+                    Addresses.parseAddress(options.advertiseAddress()).getHostString());
+        } catch (IllegalArgumentException e) {
+            if (!options.seedAddresses().equals(List.of(options.advertiseAddress()))) {
+                throw e;
+            }
+            LOGGER.warn("no other node can join: {}", e.getMessage());
+        }
+    }
+
     /** The native libraries are extracted there, each at its first use. */
     private static void checkTemporaryDirectory() {
         String problem;
@@ -161,7 +180,7 @@ public final class NodeProcess {
         return ClusterSecret.loadOrCreate(resolveSecretFile(settings));
     }
 
-    private static Path resolveSecretFile(Settings settings) {
+    public static Path resolveSecretFile(Settings settings) {
         String file = settings.get(RuntimeSettings.SECRET_FILE);
         return file.isEmpty()
                 ? Path.of(System.getProperty("user.home"), ".worthwise", "cluster-secret")

@@ -1,60 +1,32 @@
 package com.worthwise.node;
 
-import com.worthwise.runtime.NativeFunctions;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.network.Addresses;
 import com.worthwise.runtime.network.TlsContexts;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
 import io.micrometer.core.instrument.Gauge;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Applies {@link NodeSettings#RELOADABLE}, and reads the files that they name again, after each SIGHUP. */
 final class SettingsReloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(SettingsReloader.class);
-    private static final int SIGHUP = 1;
-    private static final long SIG_DFL = 0;
 
-    private final Semaphore signals = new Semaphore(0);
+    private final ReloadSignal signal;
     private final Settings startSettings;
     private final Callable<Settings> source;
     private volatile boolean failed;
 
-    /** Handles SIGHUP from now on, which would otherwise end the process. A signal during the start is kept. */
-    SettingsReloader(Settings startSettings, Callable<Settings> source) {
+    SettingsReloader(Settings startSettings, ReloadSignal signal, Callable<Settings> source) {
         this.startSettings = startSettings;
+        this.signal = signal;
         this.source = source;
-        try {
-            // The JVM installs no handler for a signal that its parent has ignored, as nohup does.
-            Objects.requireNonNull(NativeFunctions.linkFunction("signal", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG))
-                    .invokeExact(SIGHUP, SIG_DFL);
-            // By reflection, because the compiler's warning about sun.misc cannot be suppressed.
-            Class<?> signalClass = Class.forName("sun.misc.Signal");
-            Class<?> handlerClass = Class.forName("sun.misc.SignalHandler");
-            MethodHandle release = MethodHandles.lookup().bind(signals, "release", MethodType.methodType(void.class));
-            signalClass
-                    .getMethod("handle", signalClass, handlerClass)
-                    .invoke(
-                            null,
-                            signalClass.getConstructor(String.class).newInstance("HUP"),
-                            MethodHandleProxies.asInterfaceInstance(
-                                    handlerClass, MethodHandles.dropArguments(release, 0, signalClass)));
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot handle SIGHUP", e);
-        }
     }
 
     /** Never returns. */
@@ -63,7 +35,7 @@ final class SettingsReloader {
                 .description("1 if the latest SIGHUP changed nothing because of an error")
                 .register(environment.getMeterRegistry());
         while (true) {
-            signals.acquireUninterruptibly();
+            signal.waitForSignal();
             try {
                 applySettings(environment, source.call());
                 failed = false;

@@ -3,6 +3,7 @@ package com.worthwise.gateway.admin;
 import com.google.protobuf.Empty;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.AuditFields;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.JsonInput;
 import com.worthwise.gateway.http.JsonOutput;
@@ -10,6 +11,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.runtime.http.HttpResponse;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -59,23 +61,27 @@ public final class BackupApi {
             if (!name.equals("from")) {
                 throw JsonInput.createUnknownFieldError(name);
             }
-            operation.setVerifiedUrl(input.readString(name, MAX_URL_BYTES));
+            operation.setVerifiedUrl(readUrl(request, input, name));
         });
         return startOperation(operation);
     }
 
     public CompletableFuture<HttpResponse> startRestore(ApiRequest request) {
         BackupOperationRequest.Restore.Builder restore = BackupOperationRequest.Restore.newBuilder();
+        AuditFields audit = request.getAuditFields();
         request.parseBody((input, name) -> {
             switch (name) {
-                case "from" -> restore.setUrl(input.readString(name, MAX_URL_BYTES));
-                case "at" -> restore.setTimeMillis(parseTime(input.readString(name)));
-                case "take_over" -> restore.setTakeOver(input.readBoolean(name));
-                case "skip_vectors" -> restore.setSkipVectors(input.readBoolean(name));
-                case "workspace_id" -> restore.setWorkspaceKey(Keys.createWorkspaceKey(input.readIdentifier(name)));
-                case "as" -> restore.setTargetWorkspaceKey(Keys.createWorkspaceKey(input.readIdentifier(name)));
-                case "overwrite" -> restore.setOverwrite(input.readBoolean(name));
-                case "cancel" -> restore.setCancel(input.readBoolean(name));
+                case "from" -> restore.setUrl(readUrl(request, input, name));
+                case "at" -> restore.setTimeMillis(parseTime(audit.addField(name, input.readString(name))));
+                case "take_over" -> restore.setTakeOver(audit.addFlag(name, input.readBoolean(name)));
+                case "skip_vectors" -> restore.setSkipVectors(audit.addFlag(name, input.readBoolean(name)));
+                case "workspace_id" ->
+                    restore.setWorkspaceKey(Keys.createWorkspaceKey(audit.addField(name, input.readIdentifier(name))));
+                case "as" ->
+                    restore.setTargetWorkspaceKey(
+                            Keys.createWorkspaceKey(audit.addField(name, input.readIdentifier(name))));
+                case "overwrite" -> restore.setOverwrite(audit.addFlag(name, input.readBoolean(name)));
+                case "cancel" -> restore.setCancel(audit.addFlag(name, input.readBoolean(name)));
                 default -> throw JsonInput.createUnknownFieldError(name);
             }
         });
@@ -119,6 +125,13 @@ public final class BackupApi {
                     "at must be an ISO 8601 time with an offset, such as 2027-01-09T16:30:00Z, but is "
                             + ApiException.quoteInput(text));
         }
+    }
+
+    /** The audit line omits the user information and the query, where a caller may have put credentials. */
+    private static String readUrl(ApiRequest request, JsonInput input, String name) throws IOException {
+        String url = input.readString(name, MAX_URL_BYTES);
+        request.getAuditFields().addField(name, url.replaceAll("(?s)(?<=//).*@|\\?.*", ""));
+        return url;
     }
 
     private static @Nullable String formatTime(long timeMillis) {

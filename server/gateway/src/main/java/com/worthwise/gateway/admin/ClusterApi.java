@@ -123,10 +123,12 @@ public final class ClusterApi {
         request.parseBody((input, name) -> {
             names.add(name);
             switch (name) {
-                case "embedder" -> reembedding.setEmbedder(Identifiers.parseEmbedder(input.readString(name)));
+                case "embedder" ->
+                    reembedding.setEmbedder(
+                            Identifiers.parseEmbedder(request.getAuditFields().addField(name, input.readString(name))));
                 case "max_chunks_per_second" ->
                     reembedding.setMaxChunksPerSecond((int) input.readInteger(name, 1, Integer.MAX_VALUE));
-                case "cancel" -> reembedding.setCancel(input.readBoolean(name));
+                case "cancel" -> reembedding.setCancel(request.getAuditFields().addFlag(name, input.readBoolean(name)));
                 default -> throw JsonInput.createUnknownFieldError(name);
             }
         });
@@ -182,7 +184,7 @@ public final class ClusterApi {
             if (!List.of(acceptedNames).contains(name)) {
                 throw JsonInput.createUnknownFieldError(name);
             }
-            fields.put(name, input.readString(name));
+            fields.put(name, request.getAuditFields().addField(name, input.readString(name)));
         });
         return fields;
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import com.worthwise.gateway.auth.Authenticator;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
+import com.worthwise.gateway.http.AuditFields;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.Identifiers;
 import com.worthwise.gateway.http.JsonInput;
@@ -59,6 +60,14 @@ public final class KeyApi {
         ApiKey key = builder.setKeyId(controller.generateId())
                 .setKeyHash(Authenticator.hashKey(secret))
                 .build();
+        AuditFields audit = request.getAuditFields();
+        audit.addField("new_key_id", key.getKeyId());
+        audit.addField("name", key.getName());
+        key.getScopesList()
+                .forEach(scope -> audit.addField("scope", scope.name().toLowerCase(Locale.ROOT)));
+        audit.addField(
+                "workspace_count",
+                key.getWorkspaceIdsCount() == 0 ? "all" : String.valueOf(key.getWorkspaceIdsCount()));
         return storeKey(key)
                 .thenApply(_ -> JsonOutput.createResponse(201, json -> {
                     writeKey(json, key);

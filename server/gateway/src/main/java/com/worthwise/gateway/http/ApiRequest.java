@@ -32,6 +32,7 @@ public final class ApiRequest {
     private final HttpRequest request;
     private final Map<String, String> parameters = new HashMap<>();
     private final RequestTiming timing = new RequestTiming();
+    private @Nullable AuditFields auditFields;
     private RequestTrace trace;
     private @Nullable Admission admission;
 
@@ -83,6 +84,14 @@ public final class ApiRequest {
 
     public RequestTiming getTiming() {
         return timing;
+    }
+
+    /** The first call precedes the handler of an audited route. */
+    public AuditFields getAuditFields() {
+        if (auditFields == null) {
+            auditFields = new AuditFields();
+        }
+        return auditFields;
     }
 
     public String getUri() {

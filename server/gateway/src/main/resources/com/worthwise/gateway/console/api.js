@@ -1,7 +1,9 @@
 // Requests to the gateway that served the page. The API key is kept in a variable only, so a reload signs out.
 
 /** Longer than the 8 s for which a gateway looks for the controller. */
-const REQUEST_TIMEOUT_MILLIS = 10_000;
+const ADMIN_TIMEOUT_MILLIS = 10_000;
+/** Longer than a gateway waits for a partition without a majority, so that its 503 names the cause. */
+const WORKSPACE_TIMEOUT_MILLIS = 30_000;
 
 let apiKey = "";
 
@@ -16,7 +18,7 @@ export async function sendRequest(path, body, reviver) {
     headers: { authorization: `Bearer ${apiKey}`, "content-type": "application/json" },
     body,
     cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(path.startsWith("/v1/admin/") ? ADMIN_TIMEOUT_MILLIS : WORKSPACE_TIMEOUT_MILLIS),
   }).catch(() => {
     throw new Error(`The gateway at ${location.host} does not answer.`);
   });

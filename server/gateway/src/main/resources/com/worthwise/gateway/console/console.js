@@ -3,10 +3,10 @@ import { sendRequest, setApiKey } from "./api.js";
 import { renderBackup } from "./backup.js";
 import { renderHealth, renderProblemDetails } from "./health.js";
 import { renderNodes, renderTotals, renderZones } from "./nodes.js";
-import { lookUpPage } from "./page.js";
+import { clearPage, lookUpPage } from "./page.js";
 import { appendSample } from "./plots.js";
 import { fetchWorkspaceRanges, renderRanges } from "./ranges.js";
-import { runSearch } from "./search.js";
+import { clearResults, runSearch } from "./search.js";
 import { createBadge, createElement, getElement, updateChildren } from "./view.js";
 import { refreshTopWorkspaces } from "./workspaces.js";
 
@@ -111,8 +111,8 @@ async function pollStatus() {
       showError(...(error.status === 401 ? [error.message] : []));
       setSignedIn(error.status === 403);
       getElement("cluster").hidden = true;
-      getElement("results").replaceChildren();
-      getElement("page").replaceChildren();
+      clearResults();
+      clearPage();
       renderProblemDetails([]);
       getElement("health").replaceChildren(error.status === 403 ? createBadge("warning", "No admin scope") : "");
       return;
@@ -153,11 +153,15 @@ getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   lookUpPage();
 });
+getElement("search").addEventListener("input", clearResults);
+getElement("lookup").addEventListener("input", clearPage);
 getElement("busiest-measure").addEventListener("change", () => refreshTopWorkspaces(true));
 getElement("top-workspaces").addEventListener("click", ({ target }) => {
   if (target.matches("button")) {
     for (const id of ["range-workspace", "lookup-workspace", "workspace"]) {
       getElement(id).value = target.textContent;
     }
+    clearResults();
+    clearPage();
   }
 });

@@ -2,7 +2,15 @@
 import { formatDocumentPath, formatWorkspacePath, sendRequest } from "./api.js";
 import { createBadge, createElement, createFacts, getElement } from "./view.js";
 
+const MAX_QUERY_CHARACTERS = 100;
+
 let latestLookupId = 0;
+
+/** Removes the result, and discards that of a running lookup, because the form no longer names its page. */
+export function clearPage() {
+  latestLookupId++;
+  getElement("page").replaceChildren();
+}
 
 /** Shows the page that the form names, unless a later lookup overtakes this one. */
 export async function lookUpPage() {
@@ -17,10 +25,8 @@ export async function lookUpPage() {
 }
 
 async function describePage(workspaceId, documentId) {
-  const [page, explanation] = await Promise.all([
-    readPage(workspaceId, documentId),
-    explainPage(workspaceId, documentId),
-  ]);
+  const page = await readPage(workspaceId, documentId);
+  const { explanation, partial, failure } = await searchPage(workspaceId, documentId, page);
   if (page === null) {
     const deletedVersion = explanation?.deleted_version;
     const state =
@@ -42,7 +48,10 @@ async function describePage(workspaceId, documentId) {
         ? createElement("span", "", ...page.readers.map((reader) => createElement("bdi", "reader", reader)))
         : "nobody",
     Attributes: Object.keys(page.attributes).length > 0 ? JSON.stringify(page.attributes) : undefined,
-    Chunks: describeChunks(page.chunks.length, explanation?.version === version ? explanation : {}),
+    Chunks: failure
+      ? `${page.chunks.length}, in an unknown state`
+      : describeChunks(page.chunks.length, explanation?.version === version ? explanation : {}),
+    Search: describeSearch(explanation, partial, failure),
   });
 }
 
@@ -60,11 +69,31 @@ async function readPage(workspaceId, documentId) {
   }
 }
 
-/** Returns undefined if the search fails. The mode keyword works without the embedder, and no document needs a scan. */
-async function explainPage(workspaceId, documentId) {
-  const body = JSON.stringify({ query: "any", mode: "keyword", document_ids: [], explain_document_id: documentId });
-  const response = await sendRequest(`${formatWorkspacePath(workspaceId)}/search`, body).catch(() => ({}));
-  return response.explanation;
+/**
+ * Searches for the first words of `page`, which may be null, so that its text and metadata shards must answer. The mode
+ * keyword works without the embedder. Returns the response, or only the `failure`.
+ */
+async function searchPage(workspaceId, documentId, page) {
+  const words = page ? [...(page.chunks[0]?.text ?? page.title)].slice(0, MAX_QUERY_CHARACTERS).join("") : "";
+  const body = JSON.stringify({
+    query: `any ${words}`,
+    mode: "keyword",
+    principals: page?.readers.length > 0 ? page.readers.slice(0, 1) : undefined,
+    document_ids: page ? [documentId] : [],
+    explain_document_id: documentId,
+  });
+  return await sendRequest(`${formatWorkspacePath(workspaceId)}/search`, body).catch((failure) => ({ failure }));
+}
+
+/** Returns undefined if nothing keeps a search from finding the page. */
+function describeSearch(explanation, partial, failure) {
+  if (failure) {
+    return createElement("span", "", createBadge("bad", "failed"), ` ${failure.message}`);
+  }
+  if (partial) {
+    return createElement("span", "", createBadge("bad", "partial"), " a text or metadata shard is down or lags");
+  }
+  return explanation.reason === "pending" ? createBadge("warning", "not searchable yet") : undefined;
 }
 
 function describeChunks(chunkCount, { pending_chunk_count: pendingCount, rejected_chunk_count: rejectedCount }) {

@@ -4,6 +4,12 @@ import { createBadge, createElement, getElement } from "./view.js";
 
 let latestSearchId = 0;
 
+/** Removes the hits, and discards those of a running search, because the form no longer describes it. */
+export function clearResults() {
+  latestSearchId++;
+  getElement("results").replaceChildren();
+}
+
 /** Runs the search that the form describes, unless a later one overtakes it. */
 export async function runSearch() {
   const searchId = ++latestSearchId;

@@ -53,4 +53,32 @@ class AuditLogTest {
                         "audit: POST /v1/admin/keys" + keyField + " status=403",
                         deletion + keyField + " status=400");
     }
+
+    @Test
+    void namesTheTargetThatIsInTheBody(LocalCluster cluster, ClusterFile clusterFile) throws IOException {
+        ApiClient administrator = ApiClient.connectToGateway(clusterFile, 0);
+        JsonNode key = administrator
+                .sendRequest("POST", "/v1/admin/keys", Map.of("name", "a \"b\"\n", "scopes", List.of("admin")))
+                .requireStatus(201);
+        ApiClient client =
+                administrator.withAuthorization("Bearer " + key.path("key").asText());
+
+        client.sendRequest("POST", "/v1/admin/drains", Map.of("node", "absent"));
+        client.sendRequest("POST", "/v1/admin/compactions", Map.of("workspace_id", "never written"));
+        client.sendRequest("POST", "/v1/admin/restores", "{'from': 'ftp://ann:hidden@host/a', 'as': 'copy'}");
+
+        StringBuilder logs = new StringBuilder();
+        for (ClusterFile.Node node : clusterFile.nodes()) {
+            logs.append(Files.readString(cluster.getLogFile(node.name()), StandardCharsets.ISO_8859_1));
+        }
+        String keyId = key.path("key_id").asText();
+        assertThat(logs)
+                .contains(
+                        "/keys new_key_id=\"" + keyId
+                                + "\" name=\"a%20%22b%22%0A\" scope=\"admin\" workspace_count=\"all\"",
+                        "/drains node=\"absent\" key_id=" + keyId,
+                        "/compactions workspace_id=\"never%20written\" key_id=" + keyId,
+                        "/restores from=\"ftp%3A%2F%2Fhost%2Fa\" as=\"copy\" key_id=" + keyId)
+                .doesNotContain(key.path("key").asText());
+    }
 }

@@ -147,7 +147,7 @@ final class ScriptTest {
     }
 
     @Test
-    void serviceUnitStartsANodeWithTheArenaLimit() throws IOException, InterruptedException {
+    void serviceUnitStartsANodeWithTheArenaLimitDespiteAnEarlyReload() throws IOException, InterruptedException {
         Files.writeString(directory.resolve("worthwise.properties"), "security.secret_file = cluster.secret\n");
         String command = Files.readString(Path.of("../../deploy/worthwise.service"))
                 .replace("\\\n", " ")
@@ -170,6 +170,15 @@ final class ScriptTest {
                     .putAll(Map.of("ROLES", "log", "LISTEN", address, "ADVERTISE", address, "SEEDS", address));
             Process node = builder.start();
             try {
+                // Once the launcher has a child process, it has executed its first lines.
+                Polling.waitUntil(
+                        Duration.ofMinutes(2),
+                        () -> !node.isAlive()
+                                || node.children().findAny().isPresent()
+                                || logFile.toFile().length() > 0);
+                new ProcessBuilder("bash", "-c", "kill -HUP " + node.pid())
+                        .start()
+                        .waitFor();
                 Polling.waitUntil(
                         Duration.ofMinutes(2),
                         () -> !node.isAlive() || contentOf(logFile.toFile()).contains("node started"));
@@ -179,6 +188,38 @@ final class ScriptTest {
                 node.destroyForcibly().waitFor();
             }
         }
+    }
+
+    @Test
+    void nodeRefusesTheCertificateOfAnotherHost() throws IOException, InterruptedException {
+        runScript("certificates", "--output-dir", "tls", "other.example.com").requireOutput();
+        Files.writeString(directory.resolve("worthwise.properties"), """
+                security.secret_file = cluster.secret
+                tls.ca_file = tls/ca.pem
+                tls.certificate_file = tls/node-other.example.com.pem
+                tls.key_file = tls/node-other.example.com.key
+                """);
+
+        try (PortRange ports = PortRange.reserveFreeRange()) {
+            CommandResult result =
+                    runScript(("node --roles gateway --data-dir data --config worthwise.properties --listen 127.0.0.1:"
+                                    + ports.getBasePort() + " --seeds 127.0.0.1:" + (ports.getBasePort() + 1))
+                            .split(" "));
+
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.errors()).contains("peers would reject the certificate or key for host=127.0.0.1");
+        }
+    }
+
+    @Test
+    void onlyTheAdministratorKeyCreatesAMissingSecretAndSaysSo() throws IOException, InterruptedException {
+        String[] keyCommand = "key administrator --set security.secret_file=cluster.secret".split(" ");
+        String[] recoverCommand =
+                "recover --node 127.0.0.1:1 --trust-disks --set security.secret_file=cluster.secret".split(" ");
+
+        assertThat(runScript(recoverCommand).errors()).contains("cluster.secret does not exist");
+        assertThat(runScript(keyCommand).errors()).contains("Created the new cluster secret");
+        assertThat(runScript(keyCommand).errors()).doesNotContain("secret");
     }
 
     private static List<String> readTunables(long pid) throws IOException {

@@ -70,6 +70,23 @@ final class UnknownWorkspaceTest {
         runCommand(command).requireOutput();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"limits set --max-chunks 5", "key create reader --scopes read"})
+    void commandWarnsOfAnUnknownWorkspace(String command) {
+        assertThat(runCommand(command).errors()).contains("does not exist yet");
+        client.createWorkspace(workspaceId);
+        assertThat(runCommand(command).errors()).doesNotContain("warning");
+    }
+
+    @Test
+    void keyForAListOfWorkspacesIsRefusedUnlessThatIsOneId() {
+        String command = "key create reader --scopes read --workspace other," + workspaceId;
+
+        assertThat(runCommand(command).errors()).contains("repeat --workspace");
+        client.createWorkspace("other," + workspaceId);
+        runCommand(command).requireOutput();
+    }
+
     private CommandResult runCommand(String command) {
         return CommandResult.runOnCluster(cluster, (command + " --workspace " + workspaceId).split(" "));
     }

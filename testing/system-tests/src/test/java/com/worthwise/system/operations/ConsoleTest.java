@@ -8,6 +8,7 @@ import com.worthwise.client.model.ApiKey;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.SearchRequest;
+import com.worthwise.client.model.WorkspaceLimits;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
@@ -470,6 +471,41 @@ final class ConsoleTest {
     }
 
     @Test
+    void lookupNamesARefusedSearchAndEndsWhenTheFormChanges() {
+        putSearchable("limited", "page", DocumentWrite.ofText("quarterly figures"));
+        signInAsAdministrator();
+        client.getAdmin().putLimits("limited", new WorkspaceLimits(0L, null, null));
+
+        waitForLookup("limited", "page", text -> text.contains("Searchfailed 429"));
+        assertThat(readText("#page")).doesNotContain("vector replica", "all embedded");
+
+        findElement("#lookup-id").sendKeys("2");
+        assertThat(readText("#page")).isEmpty();
+    }
+
+    @Test
+    void lookupNamesAShardThatIsDownAndAPartitionWithoutMajority() {
+        try (TemporaryCluster separate = TemporaryCluster.startCluster(
+                        ClusterSpec.parseNodes("log=3,text=1,metadata=1,vector=1,gateway=1"));
+                WorthwiseClient writer = separate.getCluster().createClient()) {
+            LocalCluster nodes = separate.getCluster();
+            writer.putDocument("w", "page", DocumentWrite.ofText("quarterly figures"));
+            browser.get(nodes.readClusterFile().gateways().getFirst() + "/console");
+            signIn(nodes.readClusterFile().readApiKey());
+            waitForText("#health", text -> text.equals("Healthy"));
+
+            for (String name : List.of("metadata-1", "text-1")) {
+                waitForLookup("w", "page", text -> text.endsWith("all embedded"));
+                nodes.killNode(name);
+                waitForLookup("w", "page", text -> text.matches("(?s).*Search(partial|failed 503).*"));
+                nodes.startNode(name);
+            }
+            List.of("log-2", "log-3").forEach(nodes::killNode);
+            waitForLookup("w", "page", text -> text.startsWith("503"));
+        }
+    }
+
+    @Test
     void showsWorkspacesResourcesZonesAndTheBackup() {
         String paragraphs = IntStream.range(0, 40)
                 .mapToObj(index -> ("word" + index + " ").repeat(130))
@@ -600,6 +636,17 @@ final class ConsoleTest {
                 workspaceId,
                 SearchRequest.ofQuery("any").withMinVersion(version).withTimeout(Duration.ofMinutes(1)));
         return version;
+    }
+
+    /** Repeats the lookup until its result meets {@code condition}. */
+    private static void waitForLookup(String workspaceId, String documentId, Predicate<String> condition) {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> {
+                    submitLookup(workspaceId, documentId);
+                    waitForText("#page", text -> !text.startsWith("Looking up"));
+                    return condition.test(readText("#page"));
+                }))
+                .as(() -> readText("#page"))
+                .isTrue();
     }
 
     private static void signIn(String apiKey) {

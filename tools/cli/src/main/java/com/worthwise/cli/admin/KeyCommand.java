@@ -25,6 +25,9 @@ import picocli.CommandLine.Parameters;
 public final class KeyCommand {
     @Command(name = "create", description = "Create a key and print it. It cannot be shown again.")
     static final class Create extends ClientCommand {
+        /** Each check is a request, and a longer list comes from a program. */
+        private static final int MAX_CHECKED_WORKSPACE_COUNT = 20;
+
         @Parameters(paramLabel = "NAME", description = "What the key is for.")
         private String name = "";
 
@@ -44,9 +47,18 @@ public final class KeyCommand {
 
         @Override
         protected int runWithClient(WorthwiseClient client) {
+            workspaceIds.stream()
+                    .filter(id -> id.contains(",") && isWorkspaceAbsent(client, id))
+                    .findFirst()
+                    .ifPresent(id -> {
+                        throw createUsageError(
+                                "workspace \"" + id + "\" does not exist: repeat --workspace for each ID,"
+                                        + " or first create the one whose ID has a comma");
+                    });
             ApiKey key = client.getAdmin().createKey(name, scopes, workspaceIds);
             printWarning("Created key " + key.keyId() + ". Store it now: the cluster keeps only its hash.");
             printResult(key, () -> String.valueOf(key.key()));
+            workspaceIds.stream().limit(MAX_CHECKED_WORKSPACE_COUNT).forEach(id -> warnIfWorkspaceAbsent(client, id));
             return 0;
         }
     }

@@ -35,6 +35,7 @@ public final class LimitsCommand {
                             createRow("searches_per_second", limits.searchesPerSecond()),
                             createRow("writes_per_second", limits.writesPerSecond()),
                             createRow("max_chunks", limits.maxChunks()))));
+            warnIfWorkspaceAbsent(client, workspaceId);
             return 0;
         }
 

@@ -64,6 +64,11 @@ final class NodeCallOptions {
         }
         Settings settings = new Settings(values);
         Addresses.parseAddress(address);
+        Path secretFile = NodeProcess.resolveSecretFile(settings);
+        if (!Files.exists(secretFile)) {
+            throw new IllegalArgumentException("the cluster secret " + secretFile.toAbsolutePath()
+                    + " does not exist: give the --config whose security.secret_file is a copy of the nodes' secret");
+        }
         ClusterSecret secret =
                 NodeProcess.loadSecret(settings).deriveNodeSecret(settings.get(RuntimeSettings.CLUSTER_NAME));
         try (NetworkThreads threads = new NetworkThreads(1)) {

@@ -3,6 +3,7 @@ package com.worthwise.cli.cluster;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.node.NodeOptions;
 import com.worthwise.node.NodeProcess;
+import com.worthwise.node.ReloadSignal;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.settings.Settings;
 import java.io.IOException;
@@ -78,6 +79,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        ReloadSignal reloadSignal = new ReloadSignal();
         String advertised = Objects.requireNonNullElse(advertiseAddress, listenAddress);
         Map<String, String> settings = settingOptions.loadSettings();
         List<Role> nodeRoles = ClusterSpec.parseRoles(roles).stream()
@@ -94,6 +96,7 @@ public final class NodeCommand implements Callable<Integer> {
                         seedAddresses,
                         failureDomain,
                         new Settings(settings)),
+                reloadSignal,
                 () -> new Settings(settingOptions.loadSettings()));
         return 0;
     }

@@ -41,7 +41,7 @@ public final class DeleteCommand extends WorkspaceCommand {
         if (entireWorkspace && versions.hasCondition()) {
             throw createUsageError("--if-version and --source-version apply to a document, not to --entire-workspace");
         }
-        if (entireWorkspace && isNeverWritten(client)) {
+        if (entireWorkspace && isWorkspaceAbsent(client, workspaceId)) {
             throw new CommandException("workspace \"" + workspaceId + "\" does not exist, so nothing was deleted");
         }
         // A source version asks for a tombstone that precedes its put, and --if-version fails by itself.
@@ -75,16 +75,6 @@ public final class DeleteCommand extends WorkspaceCommand {
             return explanation != null && explanation.reason().equals("absent") && explanation.deletedVersion() == null;
         } catch (WorthwiseException _) {
             return false;
-        }
-    }
-
-    /** Returns false if that is unknown, because a refused read must not prevent a deletion. */
-    private boolean isNeverWritten(WorthwiseClient client) {
-        try {
-            client.listDocuments(workspaceId, 1, null);
-            return false;
-        } catch (WorthwiseException e) {
-            return e.getProblem().code().equals("not_found");
         }
     }
 }

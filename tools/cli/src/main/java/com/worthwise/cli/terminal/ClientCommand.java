@@ -1,6 +1,7 @@
 package com.worthwise.cli.terminal;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.WorthwiseException;
 import com.worthwise.launcher.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,6 +54,23 @@ public abstract class ClientCommand extends PrintingCommand {
         try (WorthwiseClient client =
                 builder.setRetryTimeout(getRetryTimeout()).keepNumberNotation().build()) {
             return runWithClient(client);
+        }
+    }
+
+    /** Returns false if that is unknown, because a refused read must not prevent the command. */
+    protected static boolean isWorkspaceAbsent(WorthwiseClient client, String workspaceId) {
+        try {
+            client.listDocuments(workspaceId, 1, null);
+            return false;
+        } catch (WorthwiseException e) {
+            return e.getProblem().code().equals("not_found");
+        }
+    }
+
+    /** A key or a limit may precede its workspace, so a mistyped ID cannot be refused. */
+    protected final void warnIfWorkspaceAbsent(WorthwiseClient client, String workspaceId) {
+        if (isWorkspaceAbsent(client, workspaceId)) {
+            printWarning("warning: workspace \"" + workspaceId + "\" does not exist yet. Check its ID.");
         }
     }
 
