@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.simulator.KnownFailure;
 import io.debezium.data.SpecialValueDecimal;
 import io.debezium.data.VariableScaleDecimal;
 import io.debezium.time.MicroTimestamp;
@@ -49,17 +50,20 @@ class DebeziumFormatsTest {
     }
 
     @Test
-    @ExpectedToFail("the JSON converter writes NaN as a string, and reads that as 0")
+    @ExpectedToFail(
+            value = "the JSON converter writes NaN as a string, and reads that as 0",
+            withExceptions = KnownFailure.class)
     void notANumberDoesNotBecomeZero() {
         Schema schema =
                 SchemaBuilder.struct().field("column", Schema.FLOAT64_SCHEMA).build();
         try (JsonConverter converter = new JsonConverter()) {
             converter.configure(Map.of(), false);
             byte[] json = converter.fromConnectData("pages", schema, new Struct(schema).put("column", Double.NaN));
+            Object attribute = Row.fromValue(
+                            converter.toConnectData("pages", json).value())
+                    .getAttribute("column");
 
-            assertThat(Row.fromValue(converter.toConnectData("pages", json).value())
-                            .getAttribute("column"))
-                    .isNotEqualTo(0.0);
+            KnownFailure.runAssertion(() -> assertThat(attribute).isNotEqualTo(0.0));
         }
     }
 
