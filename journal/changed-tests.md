@@ -434,7 +434,7 @@ The change was compiled, but not run.
 | `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It required a write to keep its version on a follower that crashed before it could learn of the commit, which is the bug. It now waits 2 s first, with the same assertions. `forcedRecoveryRepeatsAWrite*` has the former schedule, and requires the write under a new version |
 | `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header, which loses nothing and is not counted. The test now flips bits until one is past the header |
 | Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
-| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole. The limits are the same | |
+| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole, and the warm-up repeats until the index is loaded. The limits are the same | |
 | `ClusterOperator.waitUntilHealthy`, and other callers of `isHealthy` | They call `isEveryReplicaServing`, which is the former `isHealthy` unchanged | |
 | `ConsoleTest.staysHealthyWhile*`, `namesAFailingBackupAndAFullDisk` | They gave invented statuses to console code that is [gone](one-list-of-problems.md). `ClusterProblemsTest` has their cases, and `namesAFailingBackupWithItsCause` breaks a real backup | |
 | `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must now [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | |

@@ -139,8 +139,15 @@ final class RealEmbedderTest {
         restartCluster(Map.of(
                 "vector.index_cache_size", cacheSize, "vector.clustering_threshold_chunks", clusteringThreshold));
         List<String> queries = createQueries();
-        // The first searches load and cluster the index.
-        queries.forEach(query -> searchCorpus(query, 10));
+        // The first searches load and cluster the index of each replica, in the background.
+        double warmUpCount = 0;
+        for (int round = 0; round < 10 && warmUpCount < queries.size(); round++) {
+            double previousCount = sumMetric("worthwise_vector_searches_index_total");
+            queries.forEach(query -> searchCorpus(query, 10));
+            warmUpCount = tier.equals("scan")
+                    ? queries.size()
+                    : sumMetric("worthwise_vector_searches_index_total") - previousCount;
+        }
         double initialIndexSearchCount = sumMetric("worthwise_vector_searches_index_total");
         double initialCodeCount = sumMetric("worthwise_vector_searches_scanned_sign_codes_total");
         for (int topK : List.of(10, 50)) {
