@@ -439,3 +439,4 @@ The change was compiled, but not run.
 | `ConsoleTest.staysHealthyWhile*`, `namesAFailingBackupAndAFullDisk` | They gave invented statuses to console code that is [gone](one-list-of-problems.md). `ClusterProblemsTest` has their cases, and `namesAFailingBackupWithItsCause` breaks a real backup | |
 | `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must now [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | |
 | `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | |
+| `RecoveryTest.rebuildsReplicaWhenRead*` of the stores | Its request has a chunk hash. One without a hash stands for a page without text, and no longer reads the disk | |

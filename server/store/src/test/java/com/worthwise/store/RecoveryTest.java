@@ -96,7 +96,9 @@ class RecoveryTest {
         disk.corruptPath(ReplicaFiles.getDatabasePath(1), cluster.simulation.getRandom());
         GetChunkTextsRequest request = GetChunkTextsRequest.newBuilder()
                 .setTarget(createTarget(1, 1))
-                .addChunks(ChunkReference.newBuilder().setDocumentKey(KEYS.getFirst()))
+                .addChunks(ChunkReference.newBuilder()
+                        .setDocumentKey(KEYS.getFirst())
+                        .setChunkHash(ByteString.copyFrom(new byte[16])))
                 .build();
 
         assertThat(cluster.waitForFailure(cluster.startCall(1, StoreMethods.GET_CHUNK_TEXTS, request))
