@@ -126,6 +126,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Signs, acronyms, variants and encoded data](keyword-analysis.md)
 - [Scans or postings for keyword search](keyword-postings.md)
 - [Term runs, their search, and estimated vector scores](term-runs.md)
+- [Keyword search by bounds of the scores](keyword-score-bounds.md)
 - [Filter expressions, contexts and explanations](filter-expressions.md)
 - [Postings for every workspace](postings-storage.md)
 - [The cost of postings for an edit: analysis, codes and title changes](postings-cost.md)

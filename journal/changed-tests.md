@@ -440,3 +440,12 @@ The change was compiled, but not run.
 | `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must now [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | |
 | `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | |
 | `RecoveryTest.rebuildsReplicaWhenRead*` of the stores | Its request has a chunk hash. One without a hash stands for a page without text, and no longer reads the disk | |
+| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The same assertions. The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | |
+| `SinkTaskTest.refusedPutRestrictsThePageAndAppliesWhenItIsRetried` | The task retries itself, so the test requires the held offset instead of an exception. The assertions on the page remain | |
+| `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
+| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
+| `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
+
+## Keyword search and phrases
+
+`TermRunTest.searchThatSkipsFrequentTerms*` requires a recall of 1 instead of 0.98. `PhrasesTest` passes a document key, its property has more characters, and its test of title and text covers the file name too.
