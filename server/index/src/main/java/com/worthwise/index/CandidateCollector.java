@@ -111,6 +111,15 @@ final class CandidateCollector {
                 candidate -> candidate.scannedCount > earlyCount && candidate.scorer.isNovel(candidate));
     }
 
+    /** Counts those of the best estimates, as many as there are results, that are {@code isCounted}. */
+    int countResults(Predicate<Candidate> isCounted) {
+        int count = 0;
+        for (Candidate candidate : sampled) {
+            count += candidate.estimate >= resultEstimates.getMinScore() && isCounted.test(candidate) ? 1 : 0;
+        }
+        return count;
+    }
+
     private double computeSampleShare(Predicate<Candidate> isCounted) {
         int count = 0;
         for (Candidate candidate : sampled) {

@@ -17,6 +17,12 @@ final class InvertedFileSearch {
     /** The same share after that sweep, from which the other postings hardly matter. */
     private static final double FINAL_NOVEL_SHARE = 0.9;
 
+    /** A centroid is unrelated to the query if its score is below this share of the best one. */
+    private static final float MAX_UNRELATED_SCORE_SHARE = 0.5f;
+
+    /** With this many results that were found far from the centroids of unrelated lists, a search reads the outliers of every list. */
+    private static final int MIN_SWEEP_OUTLIER_COUNT = 2;
+
     private final InvertedFile file;
     private final CandidateCollector collector;
     private final ResidualScorer scorer;
@@ -142,6 +148,7 @@ final class InvertedFileSearch {
                     difficulty.recordYield(yield);
                 }
                 if (rule.hasConverged(yield, count)) {
+                    sweepOutliersIfUnpredicted(primaryBandCounts);
                     return;
                 }
                 checkedCount = count;
@@ -158,15 +165,27 @@ final class InvertedFileSearch {
         }
         swept = true;
         rule.removeCodeLimit();
-        sweepNovelPostings(bandCounts);
+        sweepPostings(file.codebook.calibration.getNovelCosine(), bandCounts);
         return collector.computeNovelShare(startCount) >= FINAL_NOVEL_SHARE;
     }
 
+    /** A rare subject is spread over the lists of its pages' main topics, which a large topic in the query makes look worthless. */
+    private void sweepOutliersIfUnpredicted(byte[] bandCounts) {
+        float outlierCosine = file.codebook.calibration.outlierCosine();
+        float maxCentroidScore = MAX_UNRELATED_SCORE_SHARE * ranking.getScore(0);
+        int outlierCount = collector.countResults(candidate -> candidate.scorer.equals(scorer)
+                && candidate.centroidScore < maxCentroidScore
+                && Posting.getCosine(candidate.list.getWeights(candidate.position)) < outlierCosine);
+        if (outlierCount >= MIN_SWEEP_OUTLIER_COUNT) {
+            sweepPostings(outlierCosine, bandCounts);
+        }
+    }
+
     /**
-     * Reads the unread postings of every primary list that can be novel. Chunks of a topic that the codebook does not know are in
-     * arbitrary lists, so neither the ranks nor the yields tell where they are.
+     * Reads the unread postings of every primary list whose cosine can be below {@code maxCosine}. Chunks of a topic that the codebook
+     * does not know are in arbitrary lists, so neither the ranks nor the yields tell where they are.
      */
-    private void sweepNovelPostings(byte[] bandCounts) {
+    private void sweepPostings(float maxCosine, byte[] bandCounts) {
         for (int rank = 0; rank < ranking.getCount(); rank++) {
             if (rank % PREFETCH_COUNT == 0) {
                 prefetchLists(rank);
@@ -174,7 +193,7 @@ final class InvertedFileSearch {
             CodeList list = file.getList(ranking.getId(rank), false);
             scanner.queueRange(
                     list,
-                    list.findSuffixStart(file.codebook.calibration.getNovelCosine()),
+                    list.findSuffixStart(maxCosine),
                     list.getSuffixStart(bandCounts[rank]),
                     ranking.getScore(rank));
         }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +321,29 @@ class CodeIndexTest {
         startRebuild();
         moveEntries(entryId -> entryId % 2 == 0);
         assertThat(measureRecall(10, novel, _ -> true)).isGreaterThan(0.95);
+    }
+
+    /** Each subject is in ten entries of arbitrary topics, and each query also names a topic, which has many worse entries. */
+    @Test
+    void rareSubjectIsFoundBesideALargeTopicOfTheQuery() {
+        setDimensions(LONG_DIMENSIONS);
+        List<float[]> topics =
+                Stream.generate(generator::createIsotropic).limit(100).toList();
+        Supplier<float[]> topicSampler = () -> topics.get(random.nextInt(topics.size()));
+        Supplier<float[]> page = () -> TestVectors.addVectors(topicSampler.get(), generator.createIsotropic(), 0.8f);
+        addEntries(ENTRY_COUNT, page);
+        List<float[]> subjects =
+                Stream.generate(generator::createIsotropic).limit(QUERY_COUNT).toList();
+        subjects.forEach(subject -> addEntries(10, () -> TestVectors.addVectors(page.get(), subject, 0.75f)));
+        finishMaintenance();
+        for (int count = 0; count < 50; count++) {
+            findCandidates(codec.prepareQuery(page.get()), 10, _ -> true);
+        }
+        Iterator<float[]> querySubjects = subjects.iterator();
+
+        assertThat(measureRecall(
+                        10, () -> TestVectors.addVectors(querySubjects.next(), topicSampler.get(), 0.55f), _ -> true))
+                .isGreaterThan(0.95);
     }
 
     @Test

@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.DocumentHeader;
+import com.worthwise.protocol.message.MetadataRow;
+import com.worthwise.protocol.text.Chunker;
+import com.worthwise.protocol.text.DocumentText;
+import com.worthwise.protocol.text.PageText;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The terms of identifiers, numbers, symbols, emoji and words with diacritics. */
 class AnalysisTest {
@@ -136,6 +143,42 @@ class AnalysisTest {
             """)
     void matchesVariant(String query, String text) {
         assertThat(matchesText(query, text)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Digits belong to the part before them", withExceptions = AssertionError.class)
+    void matchesAPartOfAnIdentifierWithoutItsDigits() {
+        assertThat(matchesText("oauth", "OAuth2Client")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only pairs of parts have terms", withExceptions = AssertionError.class)
+    void matchesThreePartsOfAnIdentifier() {
+        assertThat(matchesText("getusername", "getUserNameById")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A query keeps its first 512 terms", withExceptions = AssertionError.class)
+    void matchesTheLastTermOfALongQuery() {
+        String query = IntStream.range(0, 600).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+        assertThat(matchesText(query, "w599")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Beyond 256 bytes, a title counts for the first chunk only",
+            withExceptions = AssertionError.class)
+    void endOfALongTitleCountsForEveryChunk() {
+        byte[] text = ("one ".repeat(200) + "\n\n" + "two ".repeat(200)).getBytes(UTF_8);
+        List<KeywordDocument.Chunk> chunks = new KeywordDocument(
+                        Keys.createDocumentKey(Keys.createWorkspaceKey("workspace"), "page"),
+                        1,
+                        MetadataRow.newBuilder()
+                                .setHeader(DocumentHeader.newBuilder().setTitle("word ".repeat(60) + "end"))
+                                .build(),
+                        new DocumentText(Chunker.splitText(text), new PageText(PageText.compressText(text)), null))
+                .listChunks();
+        assertThat(chunks.getLast().titleTerms()).isEqualTo(chunks.getFirst().titleTerms());
     }
 
     @ParameterizedTest
