@@ -60,7 +60,7 @@
  *       data take one round, and data without clusters gets a full scan. {@link StopRule} has the constants.
  *   <li>If half of the best estimates are novel, which means far below the usual cosine to their centroids, the novel
  *       postings of every list are read. That finds the topics which are newer than the codebook, in 30 to 100 ms for a
- *       shard of 15 million chunks.
+ *       shard of 15 million chunks. Likewise, two results from unrelated lists make it read the outliers of every list.
  *   <li>The estimates within 2 standard errors of the results are refined from the {@link ResidualPlanes}. An index has
  *       up to two, of 106 bytes for a chunk, and each halves the error.
  *   <li>The caller scores the full codes whose upper bounds reach the k-th best score, in one or two batches. The
