@@ -9,5 +9,7 @@ public enum ReadCost {
     /** A search of the index of a large workspace: up to tens of milliseconds. */
     LONG_SCAN,
     /** A scan of the rows of a large workspace: up to seconds. */
-    FULL_SCAN
+    FULL_SCAN,
+    /** The same while the workspace's index loads. More of these would take the disk and the cores from the load, which ends them. */
+    SCAN_DURING_LOAD
 }

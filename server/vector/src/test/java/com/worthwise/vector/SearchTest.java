@@ -407,6 +407,20 @@ class SearchTest {
     }
 
     @Test
+    void scansYieldToTheLoadOfTheirIndex() {
+        cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "7MiB"));
+        for (String workspaceId : List.of("v", "w")) {
+            cluster.importDocuments(workspaceId, 8000, 8);
+            loadIndex(workspaceId);
+        }
+        cluster.log.deleteWorkspace("v");
+
+        cluster.simulation.runUntil("the load begins", Duration.ofSeconds(10), () -> estimateCost("w", false) != ReadCost.FULL_SCAN);
+
+        assertThat(estimateCost("w", false)).isEqualTo(ReadCost.SCAN_DURING_LOAD);
+    }
+
+    @Test
     void codebookSurvivesARestartUntilAnErasureFollowsARemoval() {
         IntStream.range(0, 300).forEach(document -> putPage("w", document));
         loadIndex("w");

@@ -132,7 +132,8 @@ public final class TrackedPartition {
                                 report.recentAverages().getRates(),
                                 nowMillis - report.stateSinceMillis(),
                                 nowMillis - report.progressMillis(),
-                                report.status().getIndexBytes()));
+                                report.status().getIndexBytes(),
+                                report.status().getFeedLagMillis()));
             }
         }
         return new PartitionView(

@@ -202,6 +202,10 @@ final class BalanceRules {
                 .filter(address -> !address.equals(leaderAddress) && pool.getHealth(address) == Health.STABLE)
                 // A log replica on a nearly full disk would hand the leadership over again.
                 .filter(address -> shard != null || !pool.isDiskLow(address))
+                .filter(address -> shard == null
+                        || ShardRules.isCurrent(
+                                set.partition(),
+                                shard.getReplicas(set.addresses().indexOf(address))))
                 .map(pool::getLoad)
                 .min(NodeLoad.orderByLeaders(set.load()))
                 .orElse(null);

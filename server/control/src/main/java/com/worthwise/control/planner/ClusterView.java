@@ -150,8 +150,9 @@ public record ClusterView(
             ReplicaRates recentRates,
             long stateMillis,
             long stalledMillis,
-            long indexBytes) {
-        /** Describes a replica without an index. */
+            long indexBytes,
+            long feedLagMillis) {
+        /** Describes a replica without an index or a lag. */
         public ReplicaView(
                 StoreReplicaStatus.State state,
                 long chunkCount,
@@ -161,7 +162,7 @@ public record ClusterView(
                 ReplicaRates recentRates,
                 long stateMillis,
                 long stalledMillis) {
-            this(state, chunkCount, pendingCount, sizeBytes, rates, recentRates, stateMillis, stalledMillis, 0);
+            this(state, chunkCount, pendingCount, sizeBytes, rates, recentRates, stateMillis, stalledMillis, 0, 0);
         }
 
         /** Returns the sustained time of the loop, which neither a burst nor a load that has ended raises. */
@@ -207,6 +208,12 @@ public record ClusterView(
             double otherWritesPerSecond) {
         public long getPartitionId() {
             return descriptor.getPartitionId();
+        }
+
+        /** Returns 0 for a replica that is not reported. */
+        long getFeedLagMillis(Replica replica) {
+            ReplicaView view = replicas.get(replica.getReplicaId());
+            return view == null ? 0 : view.feedLagMillis();
         }
 
         public boolean hasState(Replica replica, StoreReplicaStatus.State state) {

@@ -10,15 +10,30 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finishes or aborts transitions, replaces failed embedding owners, and repairs store shards. */
+/** Finishes or aborts transitions, replaces failed or slow embedding owners, and repairs store shards. */
 final class ShardRules {
+    /** A replica that is further behind its log cannot make edits searchable in time. */
+    private static final long MAX_FEED_LAG_MILLIS = 4000;
+
+    /** A replica within this lag may become the owner without a failure. */
+    private static final long MAX_SUCCESSOR_LAG_MILLIS = 1000;
+
+    /** A split waits this long for a target on a node that does not keep up with the source either. */
+    private static final long LAGGING_TARGET_TIMEOUT_MILLIS = 30_000;
+
     private ShardRules() {}
+
+    /** Returns true if {@code replica} follows its log closely enough to take over from a working owner. */
+    static boolean isCurrent(PartitionView partition, Replica replica) {
+        return partition.getFeedLagMillis(replica) <= MAX_SUCCESSOR_LAG_MILLIS;
+    }
 
     static void planShards(PlanningRound round) {
         for (PartitionView partition : round.view.partitions()) {
@@ -32,7 +47,7 @@ final class ShardRules {
             for (ShardDescriptor shard : shards) {
                 StepTarget stepTarget = StepTarget.ofShard(partition.getPartitionId(), shard);
                 if (!round.hasStep(stepTarget) && StoreTrait.OWNER.appliesTo(shard.getStore())) {
-                    planOwnerFailover(round, partition, shard, stepTarget);
+                    planOwnerFailover(round, partition, shard, stepTarget, transitions.containsKey(shard.getShardId()));
                 }
                 if (round.hasStep(stepTarget)) {
                     continue;
@@ -48,18 +63,30 @@ final class ShardRules {
     }
 
     private static void planOwnerFailover(
-            PlanningRound round, PartitionView partition, ShardDescriptor shard, StepTarget stepTarget) {
+            PlanningRound round,
+            PartitionView partition,
+            ShardDescriptor shard,
+            StepTarget stepTarget,
+            boolean transitioning) {
         NodePool pool = round.getPool(shard.getStore());
         ReplicaView owner = partition.replicas().get(shard.getOwnerReplicaId());
         boolean catchingUp = owner != null
                 && owner.state() != State.SERVING
                 && owner.state() != State.READY_FOR_CUT_OVER
                 && owner.stateMillis() > round.limits.failureTimeoutMillis();
-        if (pool.getHealth(Transitions.getOwnerAddress(shard)).isUp() && !catchingUp) {
+        Health health = pool.getHealth(Transitions.getOwnerAddress(shard));
+        boolean failed = !health.isUp() || catchingUp;
+        boolean lagging = owner != null && owner.feedLagMillis() > MAX_FEED_LAG_MILLIS;
+        // BalanceRules relieves a slow node one shard at a time, but skips the source of a transition.
+        boolean slow = health == Health.SLOW && transitioning;
+        if (!failed && !lagging && !slow) {
             return;
         }
         shard.getReplicasList().stream()
-                .filter(replica -> partition.hasState(replica, State.SERVING))
+                .filter(replica -> replica.getReplicaId() != shard.getOwnerReplicaId()
+                        && partition.hasState(replica, State.SERVING))
+                .filter(replica -> failed
+                        || (isCurrent(partition, replica) && pool.getHealth(replica.getAddress()) == Health.STABLE))
                 .findFirst()
                 .ifPresent(successor -> round.addShardStep(
                         new Step.SetOwner(stepTarget, shard, successor), ReplicaLoad.ofShard(partition, shard)));
@@ -96,10 +123,36 @@ final class ShardRules {
         List<Replica> mustServe = retiresServing ? oldReplicasByKept.getOrDefault(true, List.of()) : List.of();
         if (mustServe.stream().anyMatch(replica -> pool.getHealth(replica.getAddress()) == Health.LOST)) {
             round.addStep(new Step.AbortTransition(stepTarget, transition, "a replica that was to stay is lost"));
-        } else if (newReplicas.stream().allMatch(replica -> partition.hasState(replica, State.READY_FOR_CUT_OVER))
-                && mustServe.stream().allMatch(replica -> partition.hasState(replica, State.SERVING))) {
-            round.addStep(new Step.CommitTransition(stepTarget, transition, newReplicas, mustServe));
+            return;
         }
+        List<Replica> awaited = new ArrayList<>(newReplicas);
+        if (transition.getTargetsCount() > 1) {
+            awaited.removeIf(replica -> lagsLikeSource(partition, shard, replica));
+        }
+        if (awaited.stream().allMatch(replica -> partition.hasState(replica, State.READY_FOR_CUT_OVER))
+                && (awaited.size() == newReplicas.size() || hasReplicaOfEachTarget(awaited, transition))
+                && mustServe.stream().allMatch(replica -> partition.hasState(replica, State.SERVING))) {
+            round.addStep(new Step.CommitTransition(stepTarget, transition, awaited, mustServe));
+        }
+    }
+
+    /**
+     * Returns true if {@code target} has its copy, but its node falls behind the writes, with the replica of {@code source} too. The
+     * cut-over then loses no current replica, and halves that node's work.
+     */
+    private static boolean lagsLikeSource(PartitionView partition, ShardDescriptor source, Replica target) {
+        ReplicaView view = partition.replicas().get(target.getReplicaId());
+        return view != null
+                && view.state() == State.CATCHING_UP
+                && view.stateMillis() > LAGGING_TARGET_TIMEOUT_MILLIS
+                && source.getReplicasList().stream()
+                        .anyMatch(replica -> replica.getAddress().equals(target.getAddress())
+                                && partition.getFeedLagMillis(replica) > MAX_FEED_LAG_MILLIS);
+    }
+
+    private static boolean hasReplicaOfEachTarget(List<Replica> replicas, ShardTransition transition) {
+        return transition.getTargetsList().stream()
+                .noneMatch(target -> Collections.disjoint(target.getReplicasList(), replicas));
     }
 
     /** Returns why the new {@code replica} of a transition is given up, or null. */

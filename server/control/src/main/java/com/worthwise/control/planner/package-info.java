@@ -17,7 +17,7 @@
  *   <li>{@link GroupRules} moves the voters of Raft groups, and removes a lost, draining or stalled learner. With three
  *       or more failure domains, counting those that are down, no addition or removal gives one of them a majority.
  *   <li>A transition cuts over when its new replicas, asked directly, are ready, and never trades a serving replica for
- *       a failed one. It is aborted if a target is lost, draining, low on disk space or stalled. A repair, of a Raft
+ *       a failed one. A split skips a target whose node lags behind the source's writes too. It is aborted if a target is lost, draining, low on disk space or stalled. A repair, of a Raft
  *       group too, is cancelled when the lost node returns with its data, unless it follows vectors that leave that node.
  *   <li>Shards with lost or draining replicas are repaired. A shard that has lost every replica is rebuilt from the
  *       log.

@@ -133,7 +133,8 @@ class IndexMemoryPlacementTest {
                                     old.recentRates(),
                                     old.stateMillis(),
                                     old.stalledMillis(),
-                                    indexBytes)));
+                                    indexBytes,
+                                    old.feedLagMillis())));
         }
         return new PartitionView(
                 view.descriptor(),

@@ -80,6 +80,7 @@ final class ReadScheduler implements ReadAdmission {
                 case SHORT_SCAN -> environment.createWorkerPool(1.25);
                 case LONG_SCAN -> environment.createWorkerPool(0.75);
                 case FULL_SCAN -> environment.createWorkerPool(0.375);
+                case SCAN_DURING_LOAD -> environment.createWorkerPool(0);
             };
             queuesByCost.put(
                     cost,

@@ -281,6 +281,7 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
             long pendingAgeMillis =
                     pendingCount == 0 ? 0 : follower.estimateAgeMillis(openStore.getOldestPendingLogTimeMillis());
             next.setPendingCount(pendingCount).setLagMillis(Math.max(follower.getLagMillis(), pendingAgeMillis));
+            next.setFeedLagMillis(follower.getLagMillis());
             changeCount = follower.getAppliedChangeCount();
         }
         if (loadSampler.sampleRates(next, context.getNowMillis(), changeCount, loop.getCpuNanos())) {

@@ -30,7 +30,7 @@
  *       and 2 that then read the records.
  *   <li>{@code FULL_SCAN} is a search of a larger workspace that is {@code exact}, has over 32 filter clauses or finds
  *       no loaded index, or a keyword search with over 64 terms, 16 conditions or 4,096 candidates. It has 3/8 threads
- *       for each core.
+ *       for each core. While the index loads, such a search is a {@code SCAN_DURING_LOAD}, which has 2 threads.
  * </ul>
  *
  * <p>A queue serves the newest read first once its oldest has waited 100 ms. A read expires after half of its search's

@@ -219,7 +219,10 @@ public final class ReplicaIndexes {
         if (cached == null || !cached.isEssential()) {
             return refusedBytesByWorkspace.containsKey(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
         }
-        return exact || !cached.isLoaded() ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
+        if (!cached.isLoaded()) {
+            return ReadCost.SCAN_DURING_LOAD;
+        }
+        return exact ? ReadCost.FULL_SCAN : ReadCost.LONG_SCAN;
     }
 
     /** Thread-safe. */
