@@ -415,7 +415,8 @@ class SearchTest {
         }
         cluster.log.deleteWorkspace("v");
 
-        cluster.simulation.runUntil("the load begins", Duration.ofSeconds(10), () -> estimateCost("w", false) != ReadCost.FULL_SCAN);
+        cluster.simulation.runUntil(
+                "the load begins", Duration.ofSeconds(10), () -> estimateCost("w", false) != ReadCost.FULL_SCAN);
 
         assertThat(estimateCost("w", false)).isEqualTo(ReadCost.SCAN_DURING_LOAD);
     }

@@ -93,6 +93,10 @@ final class ChangeQueue {
         retained.forEach(this::appendChange);
     }
 
+    synchronized List<QueuedChange> listUnclaimedChanges(Predicate<QueuedChange> filter) {
+        return unclaimedChanges.stream().filter(filter).toList();
+    }
+
     /** Returns the next changes, up to the sequence number {@code maxNumber}, whose vectors the caller must encode. */
     synchronized List<QueuedChange> claimVectors(long maxNumber) {
         List<QueuedChange> claimed = new ArrayList<>();

@@ -132,7 +132,7 @@ record IndexBuilder(
                     .findAssignments(batch.listHandles())
                     .thenAccept(assignments -> runStep(() -> {
                         batch.setAssignments(assignments);
-                        runStages(batch, onEncoded);
+                        runStages(batch, () -> runTasks(index.createEncodingTasks(batch), onEncoded));
                     }));
         });
     }
@@ -151,13 +151,21 @@ record IndexBuilder(
         List<Runnable> tasks = computation.createNextTasks();
         if (tasks.isEmpty()) {
             onCompletion.run();
+        } else {
+            runTasks(tasks, () -> runStages(computation, onCompletion));
+        }
+    }
+
+    private void runTasks(List<Runnable> tasks, Runnable onCompletion) {
+        if (tasks.isEmpty()) {
+            onCompletion.run();
         }
         AtomicInteger remainingCount = new AtomicInteger(tasks.size());
         for (Runnable task : tasks) {
             runStep(() -> {
                 task.run();
                 if (remainingCount.decrementAndGet() == 0 && !isCancelled.getAsBoolean()) {
-                    runStages(computation, onCompletion);
+                    onCompletion.run();
                 }
             });
         }

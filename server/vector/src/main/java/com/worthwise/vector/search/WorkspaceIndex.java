@@ -16,6 +16,7 @@ import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,7 @@ final class WorkspaceIndex {
     private static final int ALLOCATED_BYTES_PER_LOCK = 2 << 20;
     private static final int APPLIED_COUNT_PER_LOCK = 4096;
     private static final int MOVED_COUNT_PER_LOCK = 1024;
+    private static final int ENCODED_COUNT_PER_TASK = 128;
     private static final int MAX_LISTED_COUNT = 1 << 16;
 
     /** A scan passes over about this many chunks at the cost of reading one by its handle. */
@@ -127,6 +129,18 @@ final class WorkspaceIndex {
         if (!loaded) {
             runLocked(() -> queue.retainChanges(change -> isKeyLoaded(change.key)));
         }
+    }
+
+    /** Returns tasks that encode the queued vectors that {@link #loadBatch} will apply. On its one thread, an import would outrun the load. */
+    List<Runnable> createEncodingTasks(IndexBatch batch) {
+        byte[] endKey = batch.documents.endKey;
+        List<QueuedChange> changes = loaded
+                ? List.of()
+                : queue.listUnclaimedChanges(change -> Arrays.compareUnsigned(change.key, endKey) < 0);
+        return StagedComputation.divideRange(
+                changes.size(),
+                ENCODED_COUNT_PER_TASK,
+                index -> changes.get(index).encodeVector(codebook));
     }
 
     /** Adds the next documents in key order. Repeat until {@link #isLoaded}. */

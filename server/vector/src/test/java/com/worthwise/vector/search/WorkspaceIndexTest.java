@@ -135,6 +135,19 @@ class WorkspaceIndexTest {
     }
 
     @Test
+    void loadEncodesTheConcurrentVectorsOfItsLoadedKeysInSeveralTasks() {
+        IntStream.range(0, 1000).forEach(seed -> putDocument("page" + seed, seed));
+        IndexBatch batch = readBatch(database, WORKSPACE_KEY.toByteArray(), 500);
+
+        List<Runnable> tasks = index.createEncodingTasks(batch);
+        tasks.forEach(Runnable::run);
+        index.loadBatch(batch);
+
+        assertThat(tasks).hasSize(4);
+        assertThat(index.getStatistics().entryCount()).isEqualTo(500);
+    }
+
+    @Test
     void freshnessExcludesVectorsUntilAWorkerOrASearchForTheirVersionHasEncodedThem() {
         Queue<Runnable> tasks = new ArrayDeque<>();
         encodingExecutor = tasks::add;
