@@ -93,6 +93,7 @@ final class ControllerLeader {
     private final ProblemMonitor problems;
     private final Supplier<Optional<NodeProblem>> backupProblemSource;
     private long nextProblemCheckMillis;
+    private boolean awaitsRestore;
     private long overloadEndMillis;
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
@@ -168,6 +169,7 @@ final class ControllerLeader {
                 .putAllSilentNodeEpochs(silentNodeEpochs)
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
+                .setAwaitsRestore(awaitsRestore)
                 .setDrained(stored != null && stored.getDrained() && !stored.getLost())
                 .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
@@ -363,6 +365,9 @@ final class ControllerLeader {
                 .filter(registry::isDeclaredLost)
                 .toList();
         timelines.callSilentNodes();
+        awaitsRestore = !partitions.getPartitions().isEmpty()
+                && partitions.getPartitions().stream()
+                        .allMatch(partition -> partition.group.getStatus().getAwaitsRestore());
         updateProblems();
         if (!registry.isLivenessKnown()) {
             return;

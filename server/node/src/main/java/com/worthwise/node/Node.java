@@ -182,8 +182,13 @@ public final class Node {
                 && (gateway == null || gateway.isReady())
                 && getStallReason().isEmpty()
                 && getFault().isEmpty()
+                && !awaitsRestore()
                 && !context.router().getReachability().isCutOff();
         return routing && (getNowMillis() - startMillis >= MAX_REPLICA_WAIT_MILLIS || areReplicasReady());
+    }
+
+    public boolean awaitsRestore() {
+        return context.health().awaitsRestore();
     }
 
     /** Returns why the node's timeline keeps it out of the cluster, or an empty string. */

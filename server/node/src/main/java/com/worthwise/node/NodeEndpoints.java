@@ -18,6 +18,10 @@ final class NodeEndpoints implements HttpHandler {
     private static final HttpResponse STALLED = HttpResponse.ofText(
             503, "not ready: every log partition waits for missing nodes; the log nodes' warnings name them\n");
 
+    /** The launcher recognizes the command's name. */
+    private static final HttpResponse RESTORING =
+            HttpResponse.ofText(503, "not ready: every log partition waits for `worthwise restore`\n");
+
     private static final HttpResponse NO_GATEWAY =
             HttpResponse.ofProblem(404, "not_found", "this node does not have the gateway role", false);
     private static final HttpResponse STARTING =
@@ -89,7 +93,7 @@ final class NodeEndpoints implements HttpHandler {
         if (!reason.isEmpty()) {
             return HttpResponse.ofText(503, "not ready: " + reason + "\n");
         }
-        return ready ? OK : NOT_READY;
+        return ready ? OK : node.awaitsRestore() ? RESTORING : NOT_READY;
     }
 
     private boolean isReadyForRequests() {

@@ -35,10 +35,10 @@ final class HealthProbe implements AutoCloseable {
         try {
             HttpRequest request =
                     HttpRequest.newBuilder(URI.create(url)).timeout(TIMEOUT).build();
-            return httpClient
-                            .send(request, HttpResponse.BodyHandlers.discarding())
-                            .statusCode()
-                    == 200;
+            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            // A cluster whose restore has failed must start, so that the restore can be repeated.
+            return response.statusCode() == 200
+                    || (path.equals("/readyz") && response.body().contains("waits for `worthwise restore`"));
         } catch (IOException e) {
             return false;
         } catch (InterruptedException e) {

@@ -31,6 +31,7 @@ public final class NodeHealth implements ControllerLink.Participant {
     private volatile boolean impaired;
     private volatile boolean saturated;
     private volatile String fault = "";
+    private volatile boolean awaitsRestore;
     private long diskRecoveryMillis = Long.MIN_VALUE;
 
     NodeHealth(NodeEnvironment environment, LogReachability reachability, long incarnation) {
@@ -67,6 +68,11 @@ public final class NodeHealth implements ControllerLink.Participant {
         return fault;
     }
 
+    /** Returns true if the controller reports that no partition serves before a restore has completed. */
+    public boolean awaitsRestore() {
+        return awaitsRestore;
+    }
+
     @Override
     public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
         heartbeat.setDiskBlockedMillis(diskBlockedMillis);
@@ -78,12 +84,14 @@ public final class NodeHealth implements ControllerLink.Participant {
             LOGGER.warn("the controller treats this node as down, because {}", response.getFault());
         }
         fault = response.getFault();
+        awaitsRestore = response.getAwaitsRestore();
     }
 
     /** A verdict must not outlast the controller, since requests do not depend on that. */
     @Override
     public void handleHeartbeatFailure() {
         fault = "";
+        awaitsRestore = false;
     }
 
     /** The age is counted in checks, so a pause of the process does not add to it. */

@@ -43,6 +43,13 @@ class ClusterProblemsTest {
     }
 
     @Test
+    void partitionWithoutKnownReplicasIsUnavailable() {
+        status.addShardsBuilder().setStore(Role.LOG).setAwaitsFirstReports(true);
+
+        assertThat(formatKinds()).isEqualTo("partition_unavailable");
+    }
+
+    @Test
     void listsTheProblemsOfANodeWhoseReplicasServe() {
         addShard(Role.TEXT, "serving").getReplicasBuilder(0).setLagMillis(7500);
         node.setFreeDiskBytes(1000)

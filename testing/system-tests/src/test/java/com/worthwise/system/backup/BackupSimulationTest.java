@@ -180,6 +180,26 @@ class BackupSimulationTest {
     }
 
     @Test
+    void nodesAreNotReadyUntilAFailedRestoreHasBeenRepeated() {
+        startSource();
+        Map<String, ByteString> dataObjects = new TreeMap<>(bucket.getObjects().subMap("data/", "data0"));
+        bucket.getObjects().keySet().removeAll(dataObjects.keySet());
+        BackupCluster target = new BackupCluster(2, "all=3", bucket);
+        target.requireOutcome("failed", "restores", RESTORE);
+        target.cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(target.cluster.getNode("node-1").isReadyForRequests()).isFalse();
+        assertThat(target.operator.findStatus("").orElseThrow().problems())
+                .anyMatch(problem -> problem.kind().equals("restore_incomplete"));
+
+        bucket.getObjects().putAll(dataObjects);
+        target.restoreBackup(RESTORE);
+        target.cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(target.cluster.getNode("node-1").isReadyForRequests()).isTrue();
+        assertThat(target.operator.findStatus("").orElseThrow().problems()).isEmpty();
+    }
+
+    @Test
     void slowBasesCatchUpAndDoNotFailAfterAChangeOfLeader() {
         BackupCluster source = new BackupCluster(
                 1,
