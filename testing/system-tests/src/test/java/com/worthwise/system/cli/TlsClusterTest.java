@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.worthwise.cli.WorthwiseMain;
 import com.worthwise.client.Json;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.DocumentWrite;
@@ -60,10 +61,15 @@ final class TlsClusterTest {
                     "NODE_EXTRA_CA_CERTS",
                     file.caFile());
             // A workstation has the nodes' configuration, but not the file that it names.
+            // bin/worthwise would rebuild the classes that the other tests are loading.
             CommandResult.runProcess(
-                            Path.of("../.."),
+                            directory,
                             environment,
-                            "bin/worthwise",
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            WorthwiseMain.class.getName(),
                             "quarantine",
                             "--data-dir",
                             cluster.getDirectory().toString(),
