@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.host.RaftHost;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.PreparedWrite;
@@ -126,7 +127,7 @@ final class LeaderWarmUp {
                 .prepareWrite(request.getOperationsList(), CompletableFuture.completedFuture(true));
         RowOverlay overlay = new RowOverlay(state);
         overlay.setCurrentWrite(prepared);
-        WriteTransaction transaction = overlay.startTransaction(0);
+        WriteTransaction transaction = overlay.startTransaction(RuleSet.CURRENT, 0);
         for (PreparedWrite.Operation operation : prepared.operations()) {
             transaction.addDecision(transaction.evaluateOperation(operation.request(), operation.textStatus()));
         }

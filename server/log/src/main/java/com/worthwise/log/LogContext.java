@@ -2,6 +2,7 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.replica.ConsensusSettings;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.state.VersionMapLoader;
 import com.worthwise.log.versionmap.VersionMap;
 import com.worthwise.log.versionmap.WorkspaceBudget;
@@ -9,6 +10,7 @@ import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Overwrites;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
@@ -70,6 +72,9 @@ final class LogContext {
                 environment.getClock(),
                 environment::getCpuUtilization,
                 environment.getWorkerExecutor(),
+                () -> environment.getDisk().getClusterVersion().isActive(Overwrites.CLUSTER_VERSION)
+                        ? RuleSet.CURRENT
+                        : RuleSet.CLUSTER_VERSION_4,
                 LogSettings.readWriteLimits(settings),
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),
                 settings.get(LogSettings.MIN_FREE_DISK_BYTES),

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.consensus.Membership;
 import com.worthwise.log.erasure.RowPurger;
 import com.worthwise.log.evaluation.Decision;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
@@ -123,7 +124,7 @@ final class TestReplica implements PartitionState.Listener {
     EvaluatedWrite evaluateWrite(PreparedWrite write) {
         RowOverlay overlay = new RowOverlay(state);
         overlay.setCurrentWrite(write);
-        WriteTransaction transaction = overlay.startTransaction(getNextIndex());
+        WriteTransaction transaction = overlay.startTransaction(RuleSet.CURRENT, getNextIndex());
         List<WriteResult> results = new ArrayList<>();
         for (PreparedWrite.Operation operation : write.operations()) {
             Decision decision = transaction.evaluateOperation(operation.request(), operation.textStatus());

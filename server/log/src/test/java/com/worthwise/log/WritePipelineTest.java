@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.LeaderWriter;
@@ -355,6 +356,7 @@ final class WritePipelineTest {
                 node.getClock(),
                 node::getCpuUtilization,
                 Runnable::run,
+                () -> RuleSet.CURRENT,
                 LogSettings.readWriteLimits(Settings.DEFAULTS),
                 new WriteMemory(Long.MAX_VALUE),
                 0,

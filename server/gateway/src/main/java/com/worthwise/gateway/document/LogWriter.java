@@ -3,6 +3,7 @@ package com.worthwise.gateway.document;
 import com.google.protobuf.ByteString;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.metrics.GatewayMetrics;
+import com.worthwise.protocol.Overwrites;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.node.NodeContext;
@@ -117,7 +118,10 @@ public final class LogWriter {
         if (!status.isDefiniteRefusal()) {
             write.recordUnknownOutcome(failure, getNowMillis() + timeout.toMillis());
         }
-        boolean resendable = status.isDefiniteRefusal() ? status != RpcStatus.REJECTED : write.isIdempotent();
+        boolean resendable = status.isDefiniteRefusal()
+                ? status != RpcStatus.REJECTED
+                : write.isIdempotent()
+                        && context.environment().getDisk().getClusterVersion().isActive(Overwrites.CLUSTER_VERSION);
         if (!resendable || write.isExpired(getNowMillis())) {
             write.completeWithFailure(failure);
             return;

@@ -347,10 +347,12 @@ final class PartitionWriteQueue {
             // some of them before that check, and those had no effect either.
             if (countResults(results, WriteResult.Outcome.MOVED) > 0) {
                 onFailure.accept(write, new RpcException(RpcStatus.MOVED, "the workspace moved to another partition"));
-            } else if (countResults(results, WriteResult.Outcome.WORKSPACE_REOPENED) > 0
-                    && write.canRaiseDeletionBound()) {
+            } else if (write.canRaiseVersionBound(results.getFirst())) {
                 onFailure.accept(
-                        write, new RpcException(RpcStatus.UNAVAILABLE, "the workspace has just been reopened"));
+                        write,
+                        new RpcException(
+                                RpcStatus.UNAVAILABLE,
+                                "the workspace has just been reopened, or the document restored"));
             } else if (countResults(results, WriteResult.Outcome.BASE_REPLACED) == results.size()) {
                 write.forbidDeltas();
                 onFailure.accept(

@@ -27,7 +27,7 @@ final class PendingWrite {
     private int retryCount;
     private long enqueuedMillis;
     private long firstDeferralMillis = Long.MAX_VALUE;
-    private long maxDeletedVersion;
+    private long versionBound;
 
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
     private @Nullable String unknownOutcomeCause;
@@ -72,29 +72,30 @@ final class PendingWrite {
     }
 
     /**
-     * Returns the operations of the next attempt. One that may be resent is refused if its workspace was deleted after
-     * {@code committedVersion}, which the partition has already assigned. After an unknown outcome that bound never rises, so all
-     * attempts that can apply see the same source versions, in whatever order they arrive.
+     * Returns the operations of the next attempt. One that may be resent is refused if its workspace was deleted, or its
+     * document overwritten by a restore, after {@code committedVersion}, which the partition has already assigned. After an unknown
+     * outcome that bound never rises, so an attempt that can apply sees the source versions of the others, in whatever order they arrive.
      */
     List<WriteOperation> prepareAttempt(long committedVersion) {
-        if (!needsDeletionBound()) {
+        if (!isIdempotent()) {
             return operations;
         }
         // After a split, the earlier bound can be a version of the parent that the child has yet to assign.
-        maxDeletedVersion =
-                unknownOutcomeCause == null ? committedVersion : Math.min(maxDeletedVersion, committedVersion);
-        return List.of(operations.getFirst().toBuilder()
-                .setMaxDeletedVersion(maxDeletedVersion)
-                .build());
+        versionBound = unknownOutcomeCause == null ? committedVersion : Math.min(versionBound, committedVersion);
+        WriteOperation.Builder attempt = operations.getFirst().toBuilder().setMaxOverwrittenVersion(versionBound);
+        if (!attempt.hasIfDeletedVersion()) {
+            attempt.setMaxDeletedVersion(versionBound);
+        }
+        return List.of(attempt.build());
     }
 
-    /** Returns true if a WORKSPACE_REOPENED result only shows that the bound of {@link #prepareAttempt} was outdated. */
-    boolean canRaiseDeletionBound() {
-        return needsDeletionBound() && unknownOutcomeCause == null;
-    }
-
-    private boolean needsDeletionBound() {
-        return isIdempotent() && !operations.getFirst().hasIfDeletedVersion();
+    /** Returns true if {@code result} only shows that the bound of {@link #prepareAttempt} was outdated. */
+    boolean canRaiseVersionBound(WriteResult result) {
+        return isIdempotent()
+                && unknownOutcomeCause == null
+                && (result.getOutcome() == WriteResult.Outcome.DOCUMENT_OVERWRITTEN
+                        || (result.getOutcome() == WriteResult.Outcome.WORKSPACE_REOPENED
+                                && !operations.getFirst().hasIfDeletedVersion()));
     }
 
     /** Makes each put a new page, which the log applies whatever page it has. */
@@ -188,7 +189,7 @@ final class PendingWrite {
 
     /** A refusal describes the latest attempt only, so it cannot be reported after an unknown outcome. */
     private WriteOutcome qualifyRefusal(WriteOperation operation, WriteOutcome.Failed refusal) {
-        if (unknownOutcomeCause == null) {
+        if (unknownOutcomeCause == null || refusal.error().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
             return refusal;
         }
         boolean retryable = (operation.hasSourceVersion() || operation.hasIfVersion())

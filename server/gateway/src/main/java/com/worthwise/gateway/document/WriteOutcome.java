@@ -61,6 +61,12 @@ sealed interface WriteOutcome {
                 createFailure(
                         ErrorCode.OVERLOADED,
                         "the writes change more documents with large readers or attributes than the log partition can apply in time");
+            // The client must not repeat the write either, because that would undo the restore.
+            case DOCUMENT_OVERWRITTEN ->
+                new Failed(ApiException.ofUnknownOutcome(
+                        "the log did not answer, and a restore overwrote the document at version "
+                                + result.getVersion(),
+                        false));
             case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };

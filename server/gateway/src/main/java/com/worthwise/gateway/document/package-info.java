@@ -23,9 +23,9 @@
  * <ul>
  *   <li>A write that finds a moved range, a replica that does not lead, or an unreachable node is sent again until
  *       {@code gateway.write_timeout}, and then gets 503. One that finds an overloaded leader finally gets 429.
- *   <li>A single operation with {@code source_version} is also sent again after an unknown outcome. Every attempt names
- *       a version that the partition assigned before the first attempt, and is refused if the workspace was deleted
- *       after it. Any later result except success gives 504.
+ *   <li>A single operation with {@code source_version} is also sent again after an unknown outcome, from cluster
+ *       version 5. Every attempt names a version that the partition assigned before the first attempt, and is refused if
+ *       the workspace was deleted, or a restore overwrote the document, after it. Any later result except success gives 504.
  *   <li>Any other unknown outcome gives 504.
  * </ul>
  *

@@ -72,7 +72,14 @@ public final class DocumentWrites {
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
-        return result == null ? createChange(fields) : new Decision.Unchanged(addStoredState(result));
+        if (result != null) {
+            return new Decision.Unchanged(addStoredState(result));
+        }
+        // A recovery can give a row a lower version, and the result must be one that the partition has assigned.
+        long overwrittenVersion = Math.min(previous.getOverwrittenVersion(), previous.getVersion());
+        return operation.hasMaxOverwrittenVersion() && overwrittenVersion > operation.getMaxOverwrittenVersion()
+                ? new Decision.Unchanged(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion)
+                : createChange(fields);
     }
 
     /** Returns the result of an operation that must not change the document, or null. */
@@ -183,6 +190,9 @@ public final class DocumentWrites {
         applyFields(operation, fields, row);
         if (operation.hasRestore()) {
             DocumentRestore.completeRow(operation, previous, row);
+        }
+        if (rules.recordsOverwrites() && operation.getRestore().getReplacesSources()) {
+            row.setOverwrittenVersion(row.getVersion());
         }
         StoredText newText = operation.hasPut() && fields.contains(Field.TEXT) ? applyText(row) : StoredText.NONE;
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.

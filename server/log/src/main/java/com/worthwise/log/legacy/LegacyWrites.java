@@ -73,7 +73,7 @@ public final class LegacyWrites {
         PositionRow.Builder position = state.advancePosition(index, command);
         WriteTransaction transaction = new WriteTransaction(
                 new IntactRows(),
-                new RuleSet(command.getOrdersFields(), command.getTracksLostSources(), false, false, false),
+                new RuleSet(command.getOrdersFields(), command.getTracksLostSources(), false, false, false, false),
                 applied.partition().getRange(),
                 position.getAppliedVersion(),
                 position.getLogTimeMillis());

@@ -279,6 +279,7 @@ public final class LeaderWriter {
         BacklogAdmission.Reservation reservation = admission.openReservation(clock.getMonotonicMillis());
         WriteEntry entry = new WriteEntry(
                 overlay,
+                context.rules().get(),
                 logClock.getLogTimeMillis(),
                 DiskAdmission.assessDisks(group, context.minFreeDiskBytes()),
                 reservation);

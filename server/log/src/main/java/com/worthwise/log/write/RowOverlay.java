@@ -47,11 +47,11 @@ public final class RowOverlay implements RowSource {
     }
 
     /** Starts the entry that follows those in the overlay. */
-    public WriteTransaction startTransaction(long logTimeMillis) {
+    public WriteTransaction startTransaction(RuleSet rules, long logTimeMillis) {
         AppliedState applied = state.getApplied();
         return new WriteTransaction(
                 this,
-                RuleSet.CURRENT,
+                rules,
                 applied.partition().getRange(),
                 entries.isEmpty() ? evictedVersion : entries.getLast().getLastVersion(),
                 Math.max(logTimeMillis, applied.position().getLogTimeMillis()));

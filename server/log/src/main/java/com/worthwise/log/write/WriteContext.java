@@ -1,15 +1,18 @@
 package com.worthwise.log.write;
 
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.Clock;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** What the writers of all partitions of a node share. */
 public record WriteContext(
         Clock clock,
         DoubleSupplier cpuUtilization,
         Executor workers,
+        Supplier<RuleSet> rules,
         WriteLimits limits,
         WriteMemory memory,
         long minFreeDiskBytes,

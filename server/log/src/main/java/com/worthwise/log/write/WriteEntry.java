@@ -2,6 +2,7 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.evaluation.Decision;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.protocol.message.PartitionDescriptor;
@@ -19,11 +20,16 @@ final class WriteEntry {
     private int admittedCount;
     private int deltaCount;
 
-    WriteEntry(RowOverlay overlay, long logTimeMillis, DiskAdmission disks, BacklogAdmission.Reservation reservation) {
+    WriteEntry(
+            RowOverlay overlay,
+            RuleSet rules,
+            long logTimeMillis,
+            DiskAdmission disks,
+            BacklogAdmission.Reservation reservation) {
         this.overlay = overlay;
         this.disks = disks;
         this.reservation = reservation;
-        transaction = overlay.startTransaction(logTimeMillis);
+        transaction = overlay.startTransaction(rules, logTimeMillis);
     }
 
     /** Adds the admitted operations of {@code write}, and returns the answer that holds if the entry applies. */

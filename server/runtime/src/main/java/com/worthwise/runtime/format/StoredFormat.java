@@ -14,7 +14,7 @@ public enum StoredFormat {
     RECORD_FILE(1, 4),
 
     /** The segments of the write-ahead log, and the commands in them. */
-    WRITE_AHEAD_LOG(1, 4),
+    WRITE_AHEAD_LOG(1, 4, 5),
 
     /** Blob files, and the references to them in rows. */
     BLOB_FILE(1, 1),
@@ -23,7 +23,7 @@ public enum StoredFormat {
     CONTROLLER_ROWS(1, 4),
 
     /** The rows of a partition replica. */
-    LOG_ROWS(1, 4),
+    LOG_ROWS(1, 4, 5),
 
     /** The rows of a text replica. */
     TEXT_ROWS(1, 3),

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
@@ -74,6 +78,66 @@ class WriteSimulationTest {
                         .asBoolean())
                 .isTrue();
         assertThat(acceptedRequestCount).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PUT,''", "PUT,?if_deleted_version=0", "PATCH,''", "DELETE,?source_version=20"})
+    void resendDoesNotUndoAnOverwritingRestore(String method, String query) {
+        workspace.putDocument("page", "{'text': 'first', 'source_version': 11}").requireSuccess();
+        loseFirstWriteResponse();
+        String body = switch (method) {
+            case "PUT" -> "{'text': 'second', 'readers': ['*'], 'source_version': 20}";
+            case "PATCH" -> "{'readers': ['*', 'guest'], 'source_version': 20}";
+            default -> "";
+        };
+        CompletableFuture<Reply> write =
+                api.client.startRequest(method, workspace.getDocumentPath("page") + query, body);
+        api.simulation.runFor(Duration.ofMillis(50));
+        long restoredVersion = overwritePage();
+
+        assertThat(api.client
+                        .waitForReply(write)
+                        .requireProblem(504, "outcome_unknown")
+                        .path("retryable")
+                        .asBoolean())
+                .isFalse();
+        assertThat(workspace.getDocument("page").getVersion()).isEqualTo(restoredVersion);
+    }
+
+    @Test
+    void delayedFirstAttemptDoesNotUndoAnOverwritingRestore() {
+        workspace.putDocument("page", "{'text': 'first', 'source_version': 11}").requireSuccess();
+        List<Runnable> delayedDeliveries = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof WriteRequest && delayedDeliveries.isEmpty()) {
+                delayedDeliveries.add(() -> deliver.accept(message.payload()));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        workspace
+                .putDocument("page", "{'text': 'second', 'readers': ['*'], 'source_version': 20}")
+                .requireSuccess();
+        long restoredVersion = overwritePage();
+        delayedDeliveries.getFirst().run();
+        api.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(workspace.getDocument("page").getVersion()).isEqualTo(restoredVersion);
+    }
+
+    @Test
+    void gatewayThatMissedAnOverwritingRestoreWritesToTheDocument() {
+        workspace
+                .putDocument("page", "{'text': 'second', 'source_version': 20}")
+                .requireSuccess();
+        overwritePage();
+        restartGateway();
+
+        workspace
+                .putDocument("page", "{'text': 'second', 'source_version': 20}")
+                .requireSuccess();
+        assertThat(workspace.getDocument("page").requireSuccess().path("text").asText())
+                .isEqualTo("second");
     }
 
     @Test
@@ -400,6 +464,24 @@ class WriteSimulationTest {
                 .sendRequest("PUT", path, "", "If-Match", "\"" + deletedVersion + "\"")
                 .requireSuccess();
         return deletedVersion;
+    }
+
+    /** Restores a restricted record with source version 11, and returns its version. */
+    private long overwritePage() {
+        workspace.writeOperations(
+                1,
+                _ -> workspace.createOperation(
+                        "restore",
+                        "page",
+                        "text",
+                        "first",
+                        "readers",
+                        List.of("board"),
+                        "source_version",
+                        11,
+                        "overwrite",
+                        true));
+        return workspace.getDocument("page").getVersion();
     }
 
     private void restartGateway() {
