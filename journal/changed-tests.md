@@ -449,3 +449,6 @@ The change was compiled, but not run.
 ## Keyword search and phrases
 
 `TermRunTest.searchThatSkipsFrequentTerms*` requires a recall of 1 instead of 0.98. `PhrasesTest` passes a document key, its property has more characters, and its test of title and text covers the file name too.
+| Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
+| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole. The limits are the same | |
+| `FloodSimulationTest.floodThroughOneGateway*`, case `delete` | It is now `floodOfRevocations*`, because the throttle [no longer refuses deletes](bugs/revocations-refused-in-an-overload.md). The load and the latency limits are the same. The successes in the last 10 s are those of earlier requests, and none of the first 5,000 may be refused | |

@@ -31,6 +31,7 @@ final class AdmissionPool {
     private final String name;
     private final FairPool requests;
     private final long guaranteedBytes;
+    private final @Nullable FairPool memoryReserve;
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final LongAdder reservedBytes = new LongAdder();
     private volatile boolean closed;
@@ -47,6 +48,21 @@ final class AdmissionPool {
 
     /** A request gets less than {@code guaranteedBytes} of memory whatever the others hold. */
     AdmissionPool(String name, int maxRequestCount, long guaranteedBytes, GatewayMetrics metrics) {
+        this(name, maxRequestCount, guaranteedBytes, null, metrics);
+    }
+
+    /** The requests share {@code memoryReserve} when the gateway's memory refuses them. */
+    AdmissionPool(String name, int maxRequestCount, FairPool memoryReserve, GatewayMetrics metrics) {
+        this(name, maxRequestCount, 0, memoryReserve, metrics);
+    }
+
+    private AdmissionPool(
+            String name,
+            int maxRequestCount,
+            long guaranteedBytes,
+            @Nullable FairPool memoryReserve,
+            GatewayMetrics metrics) {
+        this.memoryReserve = memoryReserve;
         this.guaranteedBytes = guaranteedBytes;
         this.name = name;
         requests = new FairPool(maxRequestCount);
@@ -61,6 +77,7 @@ final class AdmissionPool {
 
     /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
     void assignWorkspace(FairPool.Lease memory, String workspaceId) {
+        memory.setReserve(memoryReserve);
         requireMemory(memory.tryAssignTenant(new Tenant(name, workspaceId), workspaceId));
     }
 
@@ -69,6 +86,7 @@ final class AdmissionPool {
         Object owner = permissions.workspaceIds().size() == 1
                 ? permissions.workspaceIds().iterator().next()
                 : new KeyOwner(permissions.keyId());
+        memory.setReserve(memoryReserve);
         requireMemory(memory.tryAssignTenant(new Tenant(name, owner), owner) || memory.getAmount() < guaranteedBytes);
     }
 
@@ -77,6 +95,7 @@ final class AdmissionPool {
         if (startThrottle != null && workspaceId != null && startThrottle.refusesRequest(workspaceId)) {
             throw new ApiException(ErrorCode.OVERLOADED, "the gateway has just started, and its cores are saturated");
         }
+        memory.setReserve(memoryReserve);
         Permit permit = new Permit(memory);
         try {
             if (workspaceId != null) {

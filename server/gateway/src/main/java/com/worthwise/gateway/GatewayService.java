@@ -3,7 +3,6 @@ package com.worthwise.gateway;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admission.FloodGate;
 import com.worthwise.gateway.admission.NodeBroadcast;
-import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.auth.Authenticator;
@@ -28,6 +27,7 @@ import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -128,7 +128,8 @@ public final class GatewayService implements RoleService, HttpHandler {
             permissions.requireScope(route.scope());
             String workspaceId = route.extractWorkspaceId(path);
             if (workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
-                route.pool().assignKey(memory, permissions);
+                routes.getReceivingPool(route, head.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, Integer.MAX_VALUE))
+                        .assignKey(memory, permissions);
             } else {
                 permissions.requireWorkspace(workspaceId);
                 route.pool().assignWorkspace(memory, workspaceId);
@@ -220,6 +221,7 @@ public final class GatewayService implements RoleService, HttpHandler {
                 return CompletableFuture.completedFuture(refuseUnknownRoute(request.method(), path));
             }
             permissions.requireScope(route.scope());
+            route = routes.classifyRequest(route, request.body());
             if (route.needsCurrentTimeline()) {
                 requireNoTimelineConflict();
             }
@@ -297,7 +299,7 @@ public final class GatewayService implements RoleService, HttpHandler {
         }
         Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(
                 permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
-        if (route.getKind() == RequestKind.BATCH) {
+        if (route.isBatch()) {
             // Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
             BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
         }

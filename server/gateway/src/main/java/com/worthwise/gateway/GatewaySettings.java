@@ -28,7 +28,7 @@ public final class GatewaySettings {
             8192,
             1,
             1_000_000,
-            "Puts and batches in flight, above which they get 429. Deletes and patches have a separate limit of this size.");
+            "Puts and batches in flight, above which they get 429. Deletes, patches of readers and other patches each have a limit of this size.");
     public static final Setting<Integer> MAX_CONCURRENT_READS = Setting.ofInteger(
             "gateway.max_concurrent_reads",
             4096,

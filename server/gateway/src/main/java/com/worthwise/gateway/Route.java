@@ -23,6 +23,7 @@ record Route(
         List<String> segments,
         List<String> acceptedInputs,
         ApiKey.Scope scope,
+        RequestKind kind,
         AdmissionPool pool,
         Timer timer,
         Handler handler) {
@@ -43,18 +44,17 @@ record Route(
         return scope != ApiKey.Scope.ADMIN;
     }
 
-    RequestKind getKind() {
-        if (scope != ApiKey.Scope.WRITE) {
-            return RequestKind.READ;
-        }
-        if (method.equals("POST")) {
-            return RequestKind.BATCH;
-        }
-        return method.equals("PUT") && isDocumentRequest() ? RequestKind.PUT : RequestKind.UPDATE;
+    /** Returns this endpoint for the requests that are admitted as {@code newKind}. */
+    Route withAdmission(RequestKind newKind, AdmissionPool newPool) {
+        return new Route(method, segments, acceptedInputs, scope, newKind, newPool, timer, handler);
+    }
+
+    boolean isBatch() {
+        return segments.getLast().equals("batch");
     }
 
     FloodGate.Flow createFlow(String workspaceId) {
-        return new FloodGate.Flow(workspaceId, getKind());
+        return new FloodGate.Flow(workspaceId, kind);
     }
 
     boolean isDocumentRequest() {

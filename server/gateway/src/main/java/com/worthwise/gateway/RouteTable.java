@@ -6,9 +6,11 @@ import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.admin.TenantApi;
 import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.admission.StartThrottle;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
+import com.worthwise.gateway.admission.WriteClassifier;
 import com.worthwise.gateway.document.BatchApi;
 import com.worthwise.gateway.document.ListingApi;
 import com.worthwise.gateway.document.LogReader;
@@ -23,6 +25,7 @@ import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.runtime.memory.HeapBudget;
 import com.worthwise.runtime.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +45,9 @@ final class RouteTable {
     /** With fewer requests in flight, the machine is slow for another reason, and refusals would not help. */
     private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
 
+    /** Each of the three memory reserves has this fraction of {@code gateway.max_in_flight_bytes}. */
+    private static final int RESERVE_DIVISOR = 32;
+
     private final GatewayMetrics metrics;
     /** Parses and encodes large bodies, which would delay every short read on the shared worker pool. */
     private final Executor bodyExecutor;
@@ -54,6 +60,8 @@ final class RouteTable {
     // Separate pools, so that a flood of puts keeps out neither deletes and patches, nor searches, nor the operator.
     private final AdmissionPool putPool;
     private final AdmissionPool updatePool;
+    private final AdmissionPool restrictionPool;
+    private final AdmissionPool deletePool;
     private final AdmissionPool readPool;
     private final AdmissionPool adminPool;
 
@@ -70,7 +78,11 @@ final class RouteTable {
         Settings settings = context.environment().getSettings();
         int maxWriteCount = settings.get(GatewaySettings.MAX_CONCURRENT_WRITES);
         putPool = new AdmissionPool("put", maxWriteCount, metrics);
-        updatePool = new AdmissionPool("update", maxWriteCount, metrics);
+        long reserveBytes = context.environment().getMemoryPlan().getBytes(HeapBudget.REQUESTS) / RESERVE_DIVISOR;
+        updatePool = new AdmissionPool("update", maxWriteCount, new FairPool(reserveBytes, reserveBytes), metrics);
+        restrictionPool =
+                new AdmissionPool("restriction", maxWriteCount, new FairPool(reserveBytes, reserveBytes), metrics);
+        deletePool = new AdmissionPool("delete", maxWriteCount, new FairPool(reserveBytes, reserveBytes), metrics);
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
         startThrottle = new StartThrottle(context.environment());
@@ -110,12 +122,36 @@ final class RouteTable {
         return null;
     }
 
+    /** Returns {@code route} with the admission that the operations in {@code body} get. */
+    Route classifyRequest(Route route, byte[] body) {
+        RequestKind kind = route.isBatch()
+                ? WriteClassifier.classifyBatch(body)
+                : route.method().equals("PATCH") ? WriteClassifier.classifyPatch(body) : route.kind();
+        return kind == route.kind() ? route : route.withAdmission(kind, getPool(kind));
+    }
+
+    /** Returns the pool that is charged with a body while it arrives. A small batch may turn out to hold only deletes. */
+    AdmissionPool getReceivingPool(Route route, int contentLength) {
+        return route.isBatch() && contentLength <= WriteClassifier.MAX_BODY_BYTES ? updatePool : route.pool();
+    }
+
+    private AdmissionPool getPool(RequestKind kind) {
+        return switch (kind) {
+            case READ -> readPool;
+            case PUT, BATCH -> putPool;
+            case UPDATE -> updatePool;
+            case RESTRICTION -> restrictionPool;
+            case DELETE -> deletePool;
+        };
+    }
+
     /** Returns true if a request may be refused to relieve a network thread. Deletes and patches never are. */
     boolean isSheddable(Route route, String workspaceId) {
         return (route.pool().equals(putPool) || route.pool().equals(readPool))
                 && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT
                 && !route.pool().isLightWorkspace(workspaceId)
-                && !AdmissionPool.isLightWorkspace(List.of(putPool, updatePool, readPool), workspaceId);
+                && !AdmissionPool.isLightWorkspace(
+                        List.of(putPool, updatePool, restrictionPool, deletePool, readPool), workspaceId);
     }
 
     ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {
@@ -141,6 +177,8 @@ final class RouteTable {
         return CompletableFuture.allOf(
                         putPool.closeAndDrain(),
                         updatePool.closeAndDrain(),
+                        restrictionPool.closeAndDrain(),
+                        deletePool.closeAndDrain(),
                         readPool.closeAndDrain(),
                         adminPool.closeAndDrain())
                 .<@Nullable Void>thenApply(_ -> null);
@@ -148,18 +186,24 @@ final class RouteTable {
 
     private void addWriteRoutes(NodeContext context, LogWriter writer) {
         WriteApi api = new WriteApi(writer, limiter, context.environment().getClock());
-        Group puts = new Group(ApiKey.Scope.WRITE, putPool);
-        Group updates = new Group(ApiKey.Scope.WRITE, updatePool);
-        puts.addRoute(
-                "put_document", "PUT", DOCUMENT, api::putDocument, ApiRequest.IF_MATCH, WriteApi.IF_DELETED_VERSION);
-        updates.addRoute(
-                "patch_document",
-                "PATCH",
-                DOCUMENT,
-                api::patchDocument,
-                ApiRequest.IF_MATCH,
-                WriteApi.IF_DELETED_VERSION);
-        updates.addRoute(
+        Group deletes = new Group(ApiKey.Scope.WRITE, RequestKind.DELETE);
+        new Group(ApiKey.Scope.WRITE, RequestKind.PUT)
+                .addRoute(
+                        "put_document",
+                        "PUT",
+                        DOCUMENT,
+                        api::putDocument,
+                        ApiRequest.IF_MATCH,
+                        WriteApi.IF_DELETED_VERSION);
+        new Group(ApiKey.Scope.WRITE, RequestKind.RESTRICTION)
+                .addRoute(
+                        "patch_document",
+                        "PATCH",
+                        DOCUMENT,
+                        api::patchDocument,
+                        ApiRequest.IF_MATCH,
+                        WriteApi.IF_DELETED_VERSION);
+        deletes.addRoute(
                 "delete_document",
                 "DELETE",
                 DOCUMENT,
@@ -167,16 +211,17 @@ final class RouteTable {
                 ApiRequest.IF_MATCH,
                 WriteApi.IF_DELETED_VERSION,
                 "source_version");
-        updates.addRoute(
-                "put_workspace",
-                "PUT",
-                WORKSPACE,
-                api::putWorkspace,
-                ApiRequest.IF_MATCH,
-                WriteApi.DELETED_VERSION,
-                WriteApi.DELETED_TIME,
-                WriteApi.OVERWRITE);
-        updates.addRoute(
+        new Group(ApiKey.Scope.WRITE, RequestKind.UPDATE)
+                .addRoute(
+                        "put_workspace",
+                        "PUT",
+                        WORKSPACE,
+                        api::putWorkspace,
+                        ApiRequest.IF_MATCH,
+                        WriteApi.DELETED_VERSION,
+                        WriteApi.DELETED_TIME,
+                        WriteApi.OVERWRITE);
+        deletes.addRoute(
                 "delete_workspace",
                 "DELETE",
                 WORKSPACE,
@@ -184,15 +229,17 @@ final class RouteTable {
                 WriteApi.IF_UNCHANGED_SINCE,
                 WriteApi.DELETED_VERSION,
                 WriteApi.DELETED_TIME);
-        puts.addRouteWithPermissions(
-                "batch",
-                "POST",
-                "/v1/batch",
-                new BatchApi(writer, limiter, new UsageRecorder(context.meter()), metrics, bodyExecutor)::writeBatch);
+        new Group(ApiKey.Scope.WRITE, RequestKind.BATCH)
+                .addRouteWithPermissions(
+                        "batch",
+                        "POST",
+                        "/v1/batch",
+                        new BatchApi(writer, limiter, new UsageRecorder(context.meter()), metrics, bodyExecutor)
+                                ::writeBatch);
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
-        Group reads = new Group(ApiKey.Scope.READ, readPool);
+        Group reads = new Group(ApiKey.Scope.READ, RequestKind.READ);
         reads.addRoute("list_documents", "POST", WORKSPACE + "/list", listings::listMatchingDocuments);
         reads.addRoute("search", "POST", WORKSPACE + "/search", request -> {
             limiter.admitSearch(request.getPathParameter("workspace_id"));
@@ -214,7 +261,7 @@ final class RouteTable {
     }
 
     private void addAdminRoutes(ClusterApi cluster, KeyApi keys) {
-        Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
+        Group admin = new Group(ApiKey.Scope.ADMIN, RequestKind.READ);
         admin.addRoute("admin", "GET", "/v1/admin/cluster", cluster::getCluster, "workspace_id");
         admin.addRoute("admin", "POST", "/v1/admin/splits", cluster::startSplit);
         admin.addRoute("admin", "POST", "/v1/admin/verifications", cluster::startVerification);
@@ -234,20 +281,20 @@ final class RouteTable {
     }
 
     private void addTenantRoutes(TenantApi tenants) {
-        Group admin = new Group(ApiKey.Scope.ADMIN, adminPool);
+        Group admin = new Group(ApiKey.Scope.ADMIN, RequestKind.READ);
         admin.addRoute("admin", "GET", "/v1/admin/top-workspaces", tenants::listTopWorkspaces, "by", "limit");
         admin.addRoute("admin", "GET", "/v1/admin/workspaces/{workspace_id}/limits", tenants::getLimits);
         admin.addRoute("admin", "PUT", "/v1/admin/workspaces/{workspace_id}/limits", tenants::putLimits);
     }
 
-    /** The routes that share a scope and a pool. {@code endpoint} is the label of a route's latency histogram. */
+    /** The routes that share a scope and a kind. {@code endpoint} is the label of a route's latency histogram. */
     private final class Group {
         private final ApiKey.Scope scope;
-        private final AdmissionPool pool;
+        private final RequestKind kind;
 
-        Group(ApiKey.Scope scope, AdmissionPool pool) {
+        Group(ApiKey.Scope scope, RequestKind kind) {
             this.scope = scope;
-            this.pool = pool;
+            this.kind = kind;
         }
 
         void addRoute(
@@ -266,7 +313,8 @@ final class RouteTable {
                     List.of(path.split("/", -1)),
                     List.of(acceptedInputs),
                     scope,
-                    pool,
+                    kind,
+                    scope == ApiKey.Scope.ADMIN ? adminPool : getPool(kind),
                     metrics.createRequestTimer(endpoint),
                     handler));
         }

@@ -9,7 +9,8 @@
  * <h2>Admission</h2>
  *
  * <p>Each request belongs to one {@link AdmissionPool}, which bounds their number. {@code put} has document puts and
- * batches, and {@code update} has patches, deletes and workspace puts, each up to
+ * batches, {@code delete} has deletes, {@code restriction} has patches with readers, and {@code update} has other patches and
+ * workspace puts. A batch of up to 64 KiB that only revokes access counts as a delete or a restriction. Each pool has up to
  * {@code gateway.max_concurrent_writes}. {@code read} has searches, gets and listings, up to
  * {@code gateway.max_concurrent_reads}. {@code admin} has up to 256 requests, each of which always gets 16 KiB of
  * memory.
@@ -18,7 +19,8 @@
  * a workspace. The tenant of the memory is a workspace in one admission pool, and the API key stands for the workspace
  * of a batch until that is parsed. The workspace is the tenant's owner in that pool, and the API key is its client. A
  * request may exceed its limit only while its workspace's other requests hold at most a quarter of the pool, and all
- * requests hold under 35% of the heap. Its excess does not count against other workspaces.
+ * requests hold under 35% of the heap. Its excess does not count against other workspaces. The pools {@code delete},
+ * {@code restriction} and {@code update} each have a reserve of 1/32 of that memory, for the requests that it refuses.
  *
  * <p>A workspace is light if most requests in flight belong to workspaces with at least four times as many. The
  * throttles of network threads, puts and searches exempt it, that of puts for up to half of the log's rate, and its

@@ -238,6 +238,19 @@ final class WritePipelineTest {
                 .isEqualTo(expected);
     }
 
+    @Test
+    void fullQueueAdmitsOnlyRequestsOfRevocations() {
+        for (int index = 0; index < 40; index++) {
+            submitWrite(List.of(ENTRY_FILLER));
+        }
+        WriteOperation delete = Operations.createDelete(KEY);
+
+        assertThat(submitWrite(List.of(delete, Operations.createPut(KEY, "text")))
+                        .exceptionNow())
+                .hasMessageContaining("is full");
+        assertThat(submitWrite(List.of(delete))).isNotDone();
+    }
+
     private CompletableFuture<WriteResponse> submitWrite(List<WriteOperation> operations) {
         try {
             CompletableFuture<WriteResponse> response = writer.submitWrite(

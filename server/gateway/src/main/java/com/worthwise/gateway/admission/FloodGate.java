@@ -174,7 +174,7 @@ public final class FloodGate {
     private double findRegularRate(Flow flow) {
         return switch (flow.kind()) {
             case READ -> meter.findPeakRate(flow.workspaceId(), UsageMeasure.SEARCHES);
-            case PUT, UPDATE -> meter.findPeakRate(flow.workspaceId(), UsageMeasure.WRITES);
+            case PUT, UPDATE, RESTRICTION, DELETE -> meter.findPeakRate(flow.workspaceId(), UsageMeasure.WRITES);
             case BATCH -> 0;
         };
     }

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the requests of one kind and one suspect within their {@link FloodWindow}, in order. Thread-safe. */
+/**
+ * Runs the requests of one kind and one suspect within their {@link FloodWindow}, in order. Those that revoke access are never
+ * refused, so only their admission pool bounds the queue. Thread-safe.
+ */
 final class FloodQueue {
     /** A client that resends at once would otherwise occupy a network thread with refusals. */
     private static final Duration REFUSAL_DELAY = Duration.ofMillis(50);
@@ -68,13 +71,19 @@ final class FloodQueue {
             timer.schedule(REFUSAL_DELAY, () -> admission.completeExceptionally(createRefusal()));
         } else {
             queueing = true;
+            // The window tells a flood by its excess, whether that is refused or waits.
+            refusedCount += exceedsMaxWait() ? 1 : 0;
             waiters.add(new Waiter(clock.getMonotonicNanos(), admission));
         }
         return admission;
     }
 
-    /** Returns true if a further request would wait too long. */
+    /** Returns true if a further request must be refused. */
     synchronized boolean isFull() {
+        return !kind.revokesAccess() && exceedsMaxWait();
+    }
+
+    private boolean exceedsMaxWait() {
         return window.isLimited()
                 && !waiters.isEmpty()
                 && (waiters.size() + 1) * meanDurationNanos / window.getSize() > (double) kind.maxWaitNanos;
@@ -162,7 +171,9 @@ final class FloodQueue {
         synchronized (this) {
             long minEnqueuedNanos = clock.getMonotonicNanos() - 2 * kind.maxWaitNanos;
             while (!waiters.isEmpty()) {
-                if (window.isLimited() && waiters.getFirst().enqueuedNanos() - minEnqueuedNanos < 0) {
+                if (window.isLimited()
+                        && !kind.revokesAccess()
+                        && waiters.getFirst().enqueuedNanos() - minEnqueuedNanos < 0) {
                     recordRefusal();
                     expired.add(waiters.removeFirst());
                 } else if (tryStart()) {

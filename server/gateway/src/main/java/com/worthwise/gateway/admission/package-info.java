@@ -35,7 +35,7 @@
  * <h2>Floods</h2>
  *
  * <p>No order of a queue protects small workspaces once the cores are saturated, so {@link FloodGate} limits a flood
- * before its work starts. A flow is the reads, the puts, the batches, or the deletes and patches of one workspace. A
+ * before its work starts. A flow is the requests of one {@link RequestKind} and one workspace. A
  * batch counts for its first workspace.
  *
  * <ol>
@@ -55,7 +55,7 @@
  *       thirds are refused, a search counts as late from 1.5 times its usual p95, and the window can fall to one
  *       request for an eighth of the time.
  *   <li>A request gets 429 after 50 ms if it would wait over 200 ms (reads), 500 ms (puts), 3 s (batches) or 5 s
- *       (deletes and patches).
+ *       (patches without readers). Deletes and restrictions wait instead, as many as their admission pool holds.
  *   <li>The flow is released 3 s after its last wait. The window also grows once the flow dominates no node, or the
  *       others are idle. If the others stay late although the flow is throttled, a {@link FloodProbe} tests whether it
  *       can be served in full.

@@ -1,7 +1,6 @@
 package com.worthwise.gateway.document;
 
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.Keys;
 import com.worthwise.routing.queue.FairQueue;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +21,7 @@ final class BulkQueue {
     /** With more, the whole queue pauses, or the leader would refuse an import into many workspaces write by write. */
     private static final int MAX_PAUSED_WORKSPACE_COUNT = 8;
 
-    private final FairQueue<PendingWrite> writes = new FairQueue<>(write -> Keys.getWorkspaceKey(write.getKey()));
+    private final FairQueue<PendingWrite> writes = new FairQueue<>(PendingWrite::getTurnKey);
     private final Set<ByteString> pausedWorkspaceKeys = new HashSet<>();
     private long windowBytes = INITIAL_WINDOW_BYTES;
     private long inFlightBytes;
@@ -73,7 +72,7 @@ final class BulkQueue {
                 MAX_WINDOW_BYTES);
         deferred.reversed().forEach(writes::addFirst);
         boolean pausing = pausedWorkspaceKeys.isEmpty() && !deferred.isEmpty();
-        deferred.forEach(write -> pausedWorkspaceKeys.add(Keys.getWorkspaceKey(write.getKey())));
+        deferred.forEach(write -> pausedWorkspaceKeys.add(write.getTurnKey()));
         return pausing;
     }
 

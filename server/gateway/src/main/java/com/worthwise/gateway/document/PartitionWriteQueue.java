@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.ReplicaGroupClient.LeaderCall;
 import com.worthwise.routing.node.NodeContext;
+import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +40,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Single writes go ahead of those of batches. A put that the leader refuses for a lagging store is deferred and sent
  * again, so a client that waits for its responses slows down instead of failing.
+ *
+ * <p>A revocation that would wait behind other writes, or is sent again, goes ahead of all. It travels in a request of only
+ * revocations, for which the leader has a reserve.
  */
 final class PartitionWriteQueue {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int MAX_REQUEST_OPERATION_COUNT = 1024;
     private static final int MAX_IN_FLIGHT_REQUEST_COUNT = 16;
+    /** These requests are in addition to the others, so neither kind can starve the other. */
+    private static final int MAX_REVOCATION_REQUEST_COUNT = 4;
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
 
@@ -72,6 +79,7 @@ final class PartitionWriteQueue {
     private final Deque<PendingWrite> unansweredSingleWrites = new ArrayDeque<>();
 
     private final BulkQueue bulkWrites = new BulkQueue();
+    private final FairQueue<PendingWrite> revocations = new FairQueue<>(PendingWrite::getTurnKey);
 
     /** The highest version that the partition is known to have assigned. */
     private final AtomicLong committedVersion = new AtomicLong();
@@ -79,6 +87,7 @@ final class PartitionWriteQueue {
     private volatile long lastResponseMillis = Long.MIN_VALUE;
     private long queuedBytes;
     private int inFlightRequestCount;
+    private int revocationRequestCount;
     private boolean holding;
     private boolean encoding;
     private long holdStartMillis;
@@ -123,7 +132,15 @@ final class PartitionWriteQueue {
         if (write.isBulk()) {
             bulkWrites.addWrite(write);
         } else {
-            singleWrites.add(write);
+            if (write.isRevocation()
+                    && (write.isRetry()
+                            || holding
+                            || encoding
+                            || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT)) {
+                revocations.addLast(write);
+            } else {
+                singleWrites.add(write);
+            }
             throttle.recordEnqueuedWrite();
         }
         queuedBytes += write.getSizeBytes();
@@ -133,7 +150,7 @@ final class PartitionWriteQueue {
         boolean probeNeeded;
         boolean requestFull;
         synchronized (this) {
-            int writeCount = singleWrites.size() + bulkWrites.getSize();
+            int writeCount = singleWrites.size() + bulkWrites.getSize() + revocations.getSize();
             if (writeCount == 0) {
                 return;
             }
@@ -153,6 +170,9 @@ final class PartitionWriteQueue {
     void flushQueue() {
         for (PendingWrite write : removeExpiredWrites()) {
             write.completeWithFailure(createExpiryFailure());
+        }
+        for (List<PendingWrite> writes = takeRevocations(); !writes.isEmpty(); writes = takeRevocations()) {
+            sendWrites(writes, () -> revocationRequestCount--);
         }
         if (!tryEncodeEdits()) {
             sendEncodedWrites();
@@ -203,7 +223,7 @@ final class PartitionWriteQueue {
 
     private void sendEncodedWrites() {
         for (List<PendingWrite> writes = takeWrites(); !writes.isEmpty(); writes = takeWrites()) {
-            sendWrites(writes);
+            sendWrites(writes, () -> inFlightRequestCount--);
         }
     }
 
@@ -221,6 +241,9 @@ final class PartitionWriteQueue {
             throttle.recordFailedWrites(1);
             expired.add(singleWrites.removeFirst());
         }
+        List<PendingWrite> expiredRevocations = revocations.removeLeadingElements(write -> write.isExpired(nowMillis));
+        throttle.recordFailedWrites(expiredRevocations.size());
+        expired.addAll(expiredRevocations);
         queuedBytes -= sumBytes(expired);
         return expired;
     }
@@ -239,20 +262,9 @@ final class PartitionWriteQueue {
             return List.of();
         }
         boolean bulk = !hasEncodedSingleWrite();
-        List<PendingWrite> writes = new ArrayList<>();
-        int sizeBytes = 0;
-        int operationCount = 0;
-        while (sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
-            PendingWrite write = bulk ? bulkWrites.pollWrite() : hasEncodedSingleWrite() ? singleWrites.poll() : null;
-            if (write == null) {
-                break;
-            }
-            writes.add(write);
-            sizeBytes += write.getSizeBytes();
-            operationCount += write.getOperations().size();
-        }
+        List<PendingWrite> writes =
+                fillRequest(bulk ? bulkWrites::pollWrite : () -> hasEncodedSingleWrite() ? singleWrites.poll() : null);
         if (!writes.isEmpty()) {
-            queuedBytes -= sizeBytes;
             inFlightRequestCount++;
             if (bulk) {
                 bulkWrites.startRequest();
@@ -263,7 +275,33 @@ final class PartitionWriteQueue {
         return writes;
     }
 
-    private void sendWrites(List<PendingWrite> writes) {
+    private synchronized List<PendingWrite> takeRevocations() {
+        if (holding || revocations.isEmpty() || revocationRequestCount >= MAX_REVOCATION_REQUEST_COUNT) {
+            return List.of();
+        }
+        revocationRequestCount++;
+        return fillRequest(() -> revocations.isEmpty() ? null : revocations.takeNext());
+    }
+
+    private List<PendingWrite> fillRequest(Supplier<@Nullable PendingWrite> pollWrite) {
+        List<PendingWrite> writes = new ArrayList<>();
+        int sizeBytes = 0;
+        int operationCount = 0;
+        while (sizeBytes < MAX_REQUEST_BYTES && operationCount < MAX_REQUEST_OPERATION_COUNT) {
+            PendingWrite write = pollWrite.get();
+            if (write == null) {
+                break;
+            }
+            writes.add(write);
+            sizeBytes += write.getSizeBytes();
+            operationCount += write.getOperations().size();
+        }
+        queuedBytes -= sizeBytes;
+        return writes;
+    }
+
+    /** {@code releaseRequest} runs under the lock when the request has ended. */
+    private void sendWrites(List<PendingWrite> writes, Runnable releaseRequest) {
         WriteRequest.Builder request = WriteRequest.newBuilder().setPartitionId(route.getPartitionId());
         for (PendingWrite write : writes) {
             request.addAllOperations(write.prepareAttempt(committedVersion.get()));
@@ -279,7 +317,7 @@ final class PartitionWriteQueue {
             stallCheck.cancel();
             flusher.recordFinishedRequest();
             synchronized (this) {
-                inFlightRequestCount--;
+                releaseRequest.run();
                 unansweredSingleWrites.remove(writes.getFirst());
                 holding &= failure != null;
             }
@@ -317,6 +355,9 @@ final class PartitionWriteQueue {
         }
         List<PendingWrite> deferred = new ArrayList<>();
         for (PendingWrite write : writes) {
+            if (failure.getStatus() == RpcStatus.OVERLOADED && write.isRevocation()) {
+                write.clearBulk();
+            }
             if (failure.getStatus() == RpcStatus.OVERLOADED
                     && write.isBulk()
                     && !write.isExpired(getNowMillis() + MIN_DEFERRED_REMAINING_MILLIS)) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.protocol.HeapSizes;
+import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.Revocations;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.text.TextDeltas;
@@ -19,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * passes from the request to a queue, to a call, and possibly back to a queue.
  */
 final class PendingWrite {
+    private static final ByteString RESTRICTION_SUFFIX = ByteString.copyFromUtf8("r");
+    private static final ByteString DELETE_SUFFIX = ByteString.copyFromUtf8("d");
+
     private List<WriteOperation> operations;
+    private final boolean revocation;
     private final int sizeBytes;
     private long deadlineMillis;
     private final CompletableFuture<List<WriteOutcome>> outcomes = new CompletableFuture<>();
@@ -48,6 +54,7 @@ final class PendingWrite {
     private PendingWrite(List<WriteOperation> operations, EditEncoder.@Nullable Edit edit, long deadlineMillis) {
         this.edit = edit;
         this.operations = operations;
+        revocation = Revocations.hasOnlyRevocations(operations);
         this.deadlineMillis = deadlineMillis;
         // Text compresses to under a half.
         int totalBytes = edit == null ? 0 : edit.text().length / 2;
@@ -109,6 +116,30 @@ final class PendingWrite {
 
     ByteString getKey() {
         return operations.getFirst().getKey();
+    }
+
+    /** Returns the key of the write's turn in a fair queue. A workspace's deletes, restrictions and other writes each have their own. */
+    ByteString getTurnKey() {
+        ByteString workspaceKey = Keys.getWorkspaceKey(getKey());
+        if (!revocation) {
+            return workspaceKey;
+        }
+        return workspaceKey.concat(operations.getLast().hasPatch() ? RESTRICTION_SUFFIX : DELETE_SUFFIX);
+    }
+
+    boolean isRevocation() {
+        return revocation;
+    }
+
+    boolean isRetry() {
+        return retryCount > 0;
+    }
+
+    /** Makes the write of a large batch a single one, which the leader refuses later. */
+    void clearBulk() {
+        operations = operations.stream()
+                .map(operation -> operation.toBuilder().setBulk(false).build())
+                .toList();
     }
 
     boolean isBulk() {

@@ -18,6 +18,9 @@
  * follower linger                               25 ms   25 ms   50 ms   100 ms
  * </pre>
  *
+ * <p>A delete or a patch of readers that would wait for those requests, or is sent again, travels in one of four further requests.
+ * They carry nothing else, and are filled from each workspace's deletes and patches in turn.
+ *
  * <h2>Retries</h2>
  *
  * <ul>

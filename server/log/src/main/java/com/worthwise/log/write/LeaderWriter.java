@@ -11,6 +11,7 @@ import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.WriteQueue.QueuedWrite;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.Revocations;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.FindBasesRequest;
@@ -128,7 +129,28 @@ public final class LeaderWriter {
         state.getApplied().requireReadable();
         request.getOperationsList().forEach(LeaderWriter::requireWellFormed);
         CompletableFuture<WriteResponse> response = new CompletableFuture<>();
+        if (!tryAdmitRevocations(request, response)) {
+            admitWrite(request, response);
+        }
+        context.workers().execute(() -> prepareAndQueueWrite(request, response));
+        return response;
+    }
 
+    /** Returns true if {@code request} has only single revocations, and their reserve has admitted it. */
+    private boolean tryAdmitRevocations(WriteRequest request, CompletableFuture<WriteResponse> response) {
+        if (WriteQueue.isBulk(request) || !Revocations.hasOnlyRevocations(request.getOperationsList())) {
+            return false;
+        }
+        long requestBytes = WriteQueue.estimateHeapBytes(request.getOperationsList());
+        if (!context.memory().tryReserveRevocationBytes(requestBytes, response)) {
+            return false;
+        }
+        queue.addReservation(
+                requestBytes, response, state.getApplied().getAppliedVersion(), clock.getMonotonicMillis());
+        return true;
+    }
+
+    private void admitWrite(WriteRequest request, CompletableFuture<WriteResponse> response) {
         long requestBytes = queue.reserveWrite(
                 request, response, state.getApplied().getAppliedVersion(), clock.getMonotonicMillis());
         try {
@@ -137,8 +159,6 @@ public final class LeaderWriter {
             queue.releaseReservation(response);
             throw refusal;
         }
-        context.workers().execute(() -> prepareAndQueueWrite(request, response));
-        return response;
     }
 
     /** Reads the applied rows on a worker. It can throw a definite refusal. */

@@ -12,7 +12,11 @@ public final class WriteMemory {
 
     private static final double SPARE_SHARE = 0.5;
 
+    /** Requests of only revocations may hold this share whatever the others hold. */
+    private static final double REVOCATION_SHARE = 1.0 / 16;
+
     private final long maxBytes;
+    private final AtomicLong revocationBytes = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
 
     public WriteMemory(long maxBytes) {
@@ -29,6 +33,17 @@ public final class WriteMemory {
                             + maxBytes);
         }
         chargeBytes(requestBytes, response);
+    }
+
+    /** Like {@link #reserveBytes}, for a request of only revocations. Returns false, and charges nothing, if their reserve is used up. */
+    boolean tryReserveRevocationBytes(long requestBytes, CompletableFuture<?> response) {
+        if (revocationBytes.get() >= REVOCATION_SHARE * maxBytes) {
+            return false;
+        }
+        revocationBytes.addAndGet(requestBytes);
+        response.whenComplete((_, _) -> revocationBytes.addAndGet(-requestBytes));
+        chargeBytes(requestBytes, response);
+        return true;
     }
 
     /** Like {@link #chargeBytes}, for data that can be read again. Returns false, and charges nothing, if memory is scarce. */

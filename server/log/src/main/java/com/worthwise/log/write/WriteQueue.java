@@ -46,13 +46,19 @@ final class WriteQueue {
         long requestBytes = estimateHeapBytes(request.getOperationsList());
         synchronized (this) {
             requireCapacity(request, nowMillis);
-            reservedWrites.put(
-                    response,
-                    new QueuedWrite(
-                            new PreparedWrite(List.of(), Map.of(), appliedVersion), response, requestBytes, nowMillis));
-            reservedBytes += requestBytes;
+            addReservation(requestBytes, response, appliedVersion, nowMillis);
         }
         return requestBytes;
+    }
+
+    /** Like {@link #reserveWrite}, whatever the queue holds. After {@link #close}, {@link #addWrite} refuses the request. */
+    synchronized void addReservation(
+            long requestBytes, CompletableFuture<WriteResponse> response, long appliedVersion, long nowMillis) {
+        reservedWrites.put(
+                response,
+                new QueuedWrite(
+                        new PreparedWrite(List.of(), Map.of(), appliedVersion), response, requestBytes, nowMillis));
+        reservedBytes += requestBytes;
     }
 
     synchronized void releaseReservation(CompletableFuture<WriteResponse> response) {
@@ -161,7 +167,7 @@ final class WriteQueue {
         return !queue.isEmpty() && queue.getFirst().enqueuedMillis() < oldestMillis;
     }
 
-    private static long estimateHeapBytes(List<WriteOperation> operations) {
+    static long estimateHeapBytes(List<WriteOperation> operations) {
         long heapBytes = 0;
         for (WriteOperation operation : operations) {
             heapBytes += HeapSizes.estimateBytes(operation);

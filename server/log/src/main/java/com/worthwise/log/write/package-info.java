@@ -29,7 +29,8 @@
  *   <li>A request gets {@code OVERLOADED} if the queue, with the requests that wait for a worker, holds
  *       {@code log.max_queued_bytes} or a request older than 2 s. It also does if the unanswered writes of all
  *       partitions of the node fill their share of the heap. A bulk request is refused at half of the queue, and at
- *       three quarters of that share.
+ *       three quarters of that share. Requests of only single deletes and patches of readers are exempt while they hold
+ *       less than a sixteenth of that share.
  *   <li>A put gets {@code DISK_FULL} if no majority is left without the voters below {@code log.min_free_disk_bytes}.
  *       For voters below 512 MiB or 2% of their disk, whichever is smaller, that holds for every write but the deletion
  *       of a workspace.

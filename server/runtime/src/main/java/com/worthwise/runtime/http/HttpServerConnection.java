@@ -334,8 +334,10 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     private @Nullable HttpResponse receiveContent(Exchange exchange, HttpContent content) {
         int byteCount = content.content().readableBytes();
-        HttpResponse refusal =
-                exchange.screened || content instanceof LastHttpContent ? null : screenRequest(exchange, 0);
+        // Only the handler knows whether a request that finds the pool full has a reserve.
+        boolean skipsScreening =
+                content instanceof LastHttpContent && (byteCount == 0 || exchange.memory.canGrow(byteCount));
+        HttpResponse refusal = exchange.screened || skipsScreening ? null : screenRequest(exchange, 0);
         if (refusal != null || byteCount == 0) {
             return refusal;
         }

@@ -3,6 +3,7 @@ package com.worthwise.runtime.memory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The leases of one client, whatever their tenants, may hold four times the unused capacity, and seven times for a small
  * tenant. A client with at most a sixteenth of the pool may use half of the last eighth. Its lease may also exceed the
  * limit while the others hold four fifths, which is the share of one client's large tenants.
+ *
+ * <p>A lease can have a reserve, which is another pool. It is granted whatever the other leases hold, as long as the reserve
+ * has capacity for it. Its amount counts here too, so the reserves add to the capacity only while this pool is full.
  */
 public final class FairPool {
     private static final int UNUSED_CAPACITY_FACTOR = 3;
@@ -124,6 +128,8 @@ public final class FairPool {
     public final class Lease implements AutoCloseable {
         private Account account = new Account(null);
         private @Nullable Account client;
+        private @Nullable FairPool reserve;
+        private @Nullable Lease reserveLease;
         private long amount;
         private boolean closed;
 
@@ -149,6 +155,16 @@ public final class FairPool {
                     client = accountsByClient.computeIfAbsent(clientId, Account::new);
                     client.leaseCount++;
                     client.amount += amount;
+                }
+            }
+        }
+
+        /** Replaces the pool that grants the amounts which exceed the limits of this one. */
+        public void setReserve(@Nullable FairPool newReserve) {
+            synchronized (FairPool.this) {
+                if (!Objects.equals(reserve, newReserve)) {
+                    leaveReserve();
+                    reserve = newReserve;
                 }
             }
         }
@@ -190,7 +206,10 @@ public final class FairPool {
 
         public boolean canGrow(long delta) {
             synchronized (FairPool.this) {
-                return !closed && (isWithinLimit(delta) || (usedAmount + delta <= maxOversizedSum && mayExceedLimit()));
+                return !closed
+                        && (isWithinLimit(delta)
+                                || tryChargeReserve(delta)
+                                || (usedAmount + delta <= maxOversizedSum && mayExceedLimit()));
             }
         }
 
@@ -208,7 +227,7 @@ public final class FairPool {
                 if (!canGrow(delta)) {
                     return false;
                 }
-                if (oversizedLease == null && !isWithinLimit(delta)) {
+                if (oversizedLease == null && !isWithinLimit(delta) && !tryChargeReserve(delta)) {
                     oversizedLease = this;
                     maxCountedOversizedAmount = Math.min(capacity / 4, (capacity - usedAmount + amount) / 2);
                 }
@@ -244,6 +263,7 @@ public final class FairPool {
                     closed = true;
                     leaveAccount();
                     leaveClient();
+                    leaveReserve();
                     oversizedLease = equals(oversizedLease) ? null : oversizedLease;
                 }
             }
@@ -272,6 +292,28 @@ public final class FairPool {
 
             return tenantAmount <= UNUSED_CAPACITY_FACTOR * (unusedAmount + excessAmount)
                     && clientAmount <= (RESERVE_DIVISOR - 1) * (unusedAmount + excessAmount);
+        }
+
+        /** Returns true if the reserve holds the whole lease, and {@code delta} more. */
+        private boolean tryChargeReserve(long delta) {
+            if (reserve == null) {
+                return false;
+            }
+            if (reserveLease == null) {
+                reserveLease = reserve.openLease();
+            }
+            if (account.tenant != null) {
+                reserveLease.tryAssignTenant(account.tenant);
+            }
+            long missingAmount = amount + delta - reserveLease.getAmount();
+            return missingAmount <= 0 || reserveLease.tryGrow(missingAmount);
+        }
+
+        private void leaveReserve() {
+            if (reserveLease != null) {
+                reserveLease.close();
+                reserveLease = null;
+            }
         }
 
         private boolean hasOtherOwner(Lease other) {

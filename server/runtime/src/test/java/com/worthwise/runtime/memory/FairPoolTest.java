@@ -47,6 +47,24 @@ final class FairPoolTest {
     }
 
     @Test
+    void reserveGrantsAtMostItsCapacityWhileThePoolIsFull() {
+        FairPool reserve = new FairPool(4000, 4000);
+        pool.openLease().setAmount(CAPACITY);
+        List<FairPool.Lease> leases = new ArrayList<>();
+        for (int tenant = 0; tenant < 100; tenant++) {
+            FairPool.Lease lease = pool.openLease();
+            lease.setReserve(reserve);
+            lease.tryAssignTenant(tenant);
+            assertThat(lease.tryGrow(100)).isEqualTo(tenant < 39);
+            leases.add(lease);
+        }
+        assertThat(pool.getUsedAmount()).isEqualTo(CAPACITY + 3900);
+
+        leases.forEach(FairPool.Lease::close);
+        assertThat(reserve.getUsedAmount()).isZero();
+    }
+
+    @Test
     void admitsOneOversizedLeaseAtATime() {
         FairPool.Lease first = Objects.requireNonNull(tryAcquire("a", 2 * CAPACITY));
         assertThat(tryAcquire("b", 2 * CAPACITY)).isNull();

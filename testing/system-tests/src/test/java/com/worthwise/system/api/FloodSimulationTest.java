@@ -69,7 +69,39 @@ class FloodSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"search", "put", "patch", "delete", "batch"})
+    @ValueSource(strings = {"delete", "readers"})
+    void floodOfRevocationsDoesNotDelayOthersAndIsRefusedOnlyByItsPool(String kind) {
+        long usualMillis = computePercentile(sendTraffic(kind, 0, true, 6).others(), 99);
+        // These 5,000 requests fit in the pool.
+        Traffic firstSeconds = sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 10);
+        sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 10);
+        int earlierServedCount = firstSeconds.flood().size();
+        Traffic traffic = sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 10);
+
+        assertThat(traffic.others()).allMatch(reply -> reply.status() == 200);
+        assertThat(computePercentile(traffic.others(), 99))
+                .isLessThanOrEqualTo(usualMillis + 2 * 1000 / CAPACITY_PER_SECOND);
+        assertThat(firstSeconds.flood())
+                .hasSizeGreaterThan(earlierServedCount)
+                .allMatch(reply -> reply.status() == 200);
+        assertThat(computePercentile(selectReplies(traffic.flood(), 429), 90)).isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"patch", "readers"})
+    void floodOfPatchesDelaysNoDeleteOfItsWorkspace(String kind) {
+        sendTraffic(kind, 0, true, 6);
+        List<TimedReply> deletes = new ArrayList<>();
+        for (int second = 0; second < 20; second++) {
+            recordReply(startFloodRequest("delete"), deletes);
+            sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 1);
+        }
+
+        assertThat(deletes).hasSize(20).allMatch(reply -> reply.status() == 200 && reply.elapsedMillis() < 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"search", "put", "patch", "batch"})
     void floodThroughOneGatewayDoesNotDelayTheSearchesOfAnother(String kind) {
         long usualMillis = computePercentile(sendTraffic(kind, 0, true, 6).others(), 99);
         sendTraffic(kind, 10 * CAPACITY_PER_SECOND, true, 20);
@@ -204,6 +236,8 @@ class FloodSimulationTest {
             case "search" -> api.client.startRequest("POST", FLOOD + "/search", SEARCH);
             case "put" -> api.client.startRequest("PUT", FLOOD + "/documents/" + documentId, "{'text': 'pear'}");
             case "patch" -> api.client.startRequest("PATCH", FLOOD + "/documents/page", Map.of("title", documentId));
+            case "readers" ->
+                api.client.startRequest("PATCH", FLOOD + "/documents/page", Map.of("readers", List.of(documentId)));
             case "delete" -> api.client.startRequest("DELETE", FLOOD + "/documents/" + documentId, "");
             default ->
                 api.client.startRequest(
