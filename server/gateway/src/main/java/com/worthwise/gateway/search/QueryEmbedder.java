@@ -7,6 +7,7 @@ import com.worthwise.embedder.Excerpts;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
 import com.worthwise.gateway.http.RequestTrace;
+import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
@@ -20,16 +21,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
- * input cannot fail the others twice.
+ * input cannot fail the others twice. An {@link EmbeddingQueue} decides which queries start. One that it refuses, or has not
+ * started within half of its time, gets 429.
  *
  * <p>A server that refuses one query can answer as one that is down. So a query counts as refused only after several rounds, in
  * which round {@code r} has {@code r} failures of the query and then {@code r} successes of an excerpt of it. A server that fails at
  * random passes four rounds with a probability of at most 2^-20, and one that fails periodically never does.
  */
 final class QueryEmbedder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryEmbedder.class);
+    private static final long LOG_INTERVAL_MILLIS = 10_000;
     private static final int MAX_CONCURRENT_CALL_COUNT = 64;
     /** Below this many running calls, a query waits for no others. So batches grow with the load, and need no timer. */
     private static final int MAX_UNDELAYED_CALL_COUNT = 4;
@@ -47,10 +53,16 @@ final class QueryEmbedder {
     private final EventLoop timer;
     private final CheckTimer checkTimer;
     private final LingerPolicy trigger;
-    private final Deque<Query> queue = new ArrayDeque<>();
+    private final EmbeddingQueue<Query> queue =
+            new EmbeddingQueue<>(query -> query.workspaceKey, query -> query.arrivalMillis);
+    private final Deque<Query> retries = new ArrayDeque<>();
     private int runningCallCount;
+    private long lastLogMillis = Long.MIN_VALUE;
 
     private static final class Query {
+        final ByteString workspaceKey;
+        final long arrivalMillis;
+        final long deadlineMillis;
         final ByteString text;
         final RequestTrace trace;
         final CompletableFuture<float[]> vector = new CompletableFuture<>();
@@ -61,7 +73,10 @@ final class QueryEmbedder {
         long retryDelayMillis;
         volatile String lastError = "no response";
 
-        Query(ByteString text, RequestTrace trace) {
+        Query(ByteString workspaceKey, ByteString text, RequestTrace trace, long arrivalMillis, long deadlineMillis) {
+            this.workspaceKey = workspaceKey;
+            this.arrivalMillis = arrivalMillis;
+            this.deadlineMillis = deadlineMillis;
             this.trace = trace;
             this.text = text;
         }
@@ -72,10 +87,6 @@ final class QueryEmbedder {
 
         boolean isExcerptDue() {
             return roundCallCount >= round;
-        }
-
-        boolean isRetry() {
-            return retryDelayMillis > 0;
         }
 
         ApiException createError() {
@@ -91,19 +102,52 @@ final class QueryEmbedder {
         trigger = new LingerPolicy(environment.getTimer(), environment.getClock(), linger, this::flushQueue);
     }
 
-    CompletableFuture<float[]> embedQuery(ByteString text, RequestTrace trace, long deadlineMillis) {
-        Query query = new Query(text, trace);
+    CompletableFuture<float[]> embedQuery(
+            ByteString workspaceKey, ByteString text, RequestTrace trace, long deadlineMillis) {
+        Query query = new Query(workspaceKey, text, trace, clock.getMonotonicMillis(), deadlineMillis);
+        boolean admitted;
+        synchronized (this) {
+            admitted = queue.tryAddQuery(query, query.arrivalMillis);
+        }
+        if (!admitted) {
+            refuseQuery(query);
+            return query.vector;
+        }
         checkTimer.scheduleCheck(query.vector, deadlineMillis, () -> {
             Duration timeout = Duration.ofMillis(Math.max(0, deadlineMillis - clock.getMonotonicMillis()));
             Futures.failAfterTimeout(query.vector, timer, timeout, query::createError);
+            query.vector.whenComplete((_, _) -> removeWaitingQuery(query));
         });
-        enqueueQuery(query);
+        requestFlush();
         return query.vector;
+    }
+
+    private synchronized void removeWaitingQuery(Query query) {
+        queue.removeQuery(query);
+    }
+
+    private void refuseQuery(Query query) {
+        long nowMillis = clock.getMonotonicMillis();
+        synchronized (this) {
+            if (lastLogMillis <= nowMillis - LOG_INTERVAL_MILLIS) {
+                lastLogMillis = nowMillis;
+                LOGGER.info(
+                        "throttling a workspace that exceeds its share of the query embedder: workspace_id={}",
+                        ApiException.quoteInput(Keys.getWorkspaceId(query.workspaceKey)));
+            }
+        }
+        query.vector.completeExceptionally(new ApiException(
+                ErrorCode.OVERLOADED, "the workspace's searches exceed its share of the query embedder"));
+    }
+
+    /** Frees the slot of a query that has started, and will not be sent again. */
+    private synchronized void finishQuery(Query query) {
+        queue.finishQuery(query);
     }
 
     private void enqueueQuery(Query query) {
         synchronized (this) {
-            queue.add(query);
+            retries.add(query);
         }
         requestFlush();
     }
@@ -112,7 +156,7 @@ final class QueryEmbedder {
     private void requestFlush() {
         boolean delayed;
         synchronized (this) {
-            if (queue.isEmpty()) {
+            if (queue.isEmpty() && retries.isEmpty()) {
                 return;
             }
             delayed = runningCallCount >= MAX_UNDELAYED_CALL_COUNT;
@@ -128,32 +172,52 @@ final class QueryEmbedder {
         for (List<Query> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
             sendBatch(batch);
         }
+        removeOverdueQueries().forEach(this::refuseQuery);
+    }
+
+    private synchronized List<Query> removeOverdueQueries() {
+        long nowMillis = clock.getMonotonicMillis();
+        return queue.removeOverdueQueries(
+                query -> nowMillis - query.arrivalMillis > query.deadlineMillis - nowMillis, nowMillis);
     }
 
     private synchronized List<Query> takeBatch() {
-        queue.removeIf(query -> query.vector.isDone());
-        if (queue.isEmpty() || runningCallCount >= MAX_CONCURRENT_CALL_COUNT) {
+        while (!retries.isEmpty() && retries.getFirst().vector.isDone()) {
+            queue.finishQuery(retries.removeFirst());
+        }
+        if (runningCallCount >= MAX_CONCURRENT_CALL_COUNT) {
             return List.of();
         }
-        runningCallCount++;
+        List<Query> batch = retries.isEmpty() ? startQueries() : List.of(retries.removeFirst());
+        runningCallCount += batch.isEmpty() ? 0 : 1;
+        return batch;
+    }
+
+    private List<Query> startQueries() {
+        long nowMillis = clock.getMonotonicMillis();
         List<Query> batch = new ArrayList<>();
         int sizeBytes = 0;
-        do {
-            batch.add(queue.removeFirst());
-            sizeBytes += batch.getLast().text.size();
-        } while (!queue.isEmpty()
-                && !batch.getFirst().isRetry()
-                && !queue.getFirst().isRetry()
-                && batch.size() < embedder.getMaxBatchInputs()
-                && sizeBytes + queue.getFirst().text.size() <= embedder.getMaxBatchBytes());
+        while (batch.size() < embedder.getMaxBatchInputs()) {
+            Query query = queue.peekNext(nowMillis);
+            if (query == null || (!batch.isEmpty() && sizeBytes + query.text.size() > embedder.getMaxBatchBytes())) {
+                break;
+            }
+            batch.add(queue.startNext());
+            sizeBytes += query.text.size();
+        }
         return batch;
     }
 
     private void sendBatch(List<Query> batch) {
+        long startMillis = clock.getMonotonicMillis();
         embedder.embedTexts(batch.stream().map(Query::getNextInput).toList(), createTraceHeaders(batch))
                 .whenComplete((vectors, failure) -> {
                     synchronized (this) {
                         runningCallCount--;
+                        if (failure == null) {
+                            long nowMillis = clock.getMonotonicMillis();
+                            queue.recordAnswer(batch.size(), nowMillis - startMillis, nowMillis);
+                        }
                     }
                     for (int index = 0; index < batch.size(); index++) {
                         if (failure == null) {
@@ -178,6 +242,7 @@ final class QueryEmbedder {
 
     private void handleVector(Query query, float[] vector) {
         if (!query.isExcerptDue()) {
+            finishQuery(query);
             query.vector.complete(vector);
             return;
         }
@@ -186,6 +251,7 @@ final class QueryEmbedder {
             query.roundCallCount = 0;
         }
         if (query.round > query.requiredRoundCount) {
+            finishQuery(query);
             query.vector.completeExceptionally(new ApiException(
                     ErrorCode.INVALID_REQUEST,
                     "the embedder refuses this query and accepts others: " + query.lastError));
@@ -201,6 +267,7 @@ final class QueryEmbedder {
                 || (query.isExcerptDue()
                         && query.failedExcerptCount > 0
                         && exception.getKind() == EmbeddingException.Kind.CONFIGURATION)) {
+            finishQuery(query);
             query.vector.completeExceptionally(query.createError());
             return;
         }
@@ -209,7 +276,6 @@ final class QueryEmbedder {
             if (!query.isExcerptDue()) {
                 query.requiredRoundCount = exception.namesLength() ? NAMED_REFUSAL_ROUND_COUNT : REFUSAL_ROUND_COUNT;
                 query.roundCallCount++;
-                query.retryDelayMillis = Math.max(1, query.retryDelayMillis);
                 enqueueQuery(query);
                 return;
             }
@@ -221,6 +287,15 @@ final class QueryEmbedder {
                 Math.clamp(2 * query.retryDelayMillis, FIRST_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS);
         Duration delay =
                 Objects.requireNonNullElse(exception.getRetryDelay(), Duration.ofMillis(query.retryDelayMillis));
-        timer.schedule(delay, () -> enqueueQuery(query));
+        // A Retry-After must not keep the slot beyond the query's deadline.
+        long remainingMillis = Math.max(0, query.deadlineMillis - clock.getMonotonicMillis());
+        if (delay.toMillis() >= remainingMillis) {
+            query.vector.whenComplete((_, _) -> {
+                finishQuery(query);
+                requestFlush();
+            });
+        } else {
+            timer.schedule(delay, () -> enqueueQuery(query));
+        }
     }
 }

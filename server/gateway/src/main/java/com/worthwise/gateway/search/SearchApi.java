@@ -264,7 +264,7 @@ public final class SearchApi {
     private CompletableFuture<SearchVectorsRequest> createVectorRequest(
             SearchQuery query, ByteString workspaceKey, long deadlineMillis) {
         QueryModels.Model model = Objects.requireNonNull(query.getModel());
-        return resolveVector(query, model, deadlineMillis)
+        return resolveVector(query, workspaceKey, model, deadlineMillis)
                 .thenApply(vector -> SearchVectorsRequest.newBuilder()
                         .setWorkspaceKey(workspaceKey)
                         .setFilter(query.buildFilter())
@@ -297,12 +297,17 @@ public final class SearchApi {
                 executor);
     }
 
-    private CompletableFuture<float[]> resolveVector(SearchQuery query, QueryModels.Model model, long deadlineMillis) {
+    private CompletableFuture<float[]> resolveVector(
+            SearchQuery query, ByteString workspaceKey, QueryModels.Model model, long deadlineMillis) {
         float[] vector = query.getVector();
         return vector != null
                 ? CompletableFuture.completedFuture(vector)
                 : model.queryEmbedder()
-                        .embedQuery(Objects.requireNonNull(query.getText()), query.getTrace(), deadlineMillis);
+                        .embedQuery(
+                                workspaceKey,
+                                Objects.requireNonNull(query.getText()),
+                                query.getTrace(),
+                                deadlineMillis);
     }
 
     /** {@code earlierResult} is that of the previous execution, which did not reach {@code min_version}. */

@@ -7,6 +7,7 @@ import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.OpenAiEmbedder;
 import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.protocol.EmbedderNames;
+import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryEmbedderTest {
+    private static final ByteString WORKSPACE_KEY = Keys.createWorkspaceKey("workspace");
     private static final HttpResponse VECTOR_RESPONSE =
             HttpResponse.ofJson(200, "{\"data\": [{\"embedding\": [1]}]}".getBytes(StandardCharsets.UTF_8));
 
@@ -44,11 +46,18 @@ class QueryEmbedderTest {
 
         // The first five queries are sent at once, and the others share a call.
         for (int index = 0; index < 5; index++) {
-            embedder.embedQuery(ByteString.copyFromUtf8("first"), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
+            embedder.embedQuery(
+                    WORKSPACE_KEY,
+                    ByteString.copyFromUtf8("first"),
+                    RequestTrace.NONE,
+                    node.getMonotonicMillis() + 2000);
         }
         List<CompletableFuture<float[]>> vectors = Stream.of("forbidden", "allowed")
                 .map(text -> embedder.embedQuery(
-                        ByteString.copyFromUtf8(text), RequestTrace.NONE, node.getMonotonicMillis() + 2000))
+                        WORKSPACE_KEY,
+                        ByteString.copyFromUtf8(text),
+                        RequestTrace.NONE,
+                        node.getMonotonicMillis() + 2000))
                 .toList();
         simulation.runFor(Duration.ofSeconds(1));
 
@@ -76,7 +85,7 @@ class QueryEmbedderTest {
                 new CheckTimer(node, Duration.ofMillis(100)));
 
         CompletableFuture<float[]> vector = embedder.embedQuery(
-                ByteString.copyFromUtf8(query), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
+                WORKSPACE_KEY, ByteString.copyFromUtf8(query), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(vector.exceptionNow()).hasMessageContaining("refuses this query and accepts others");
@@ -99,7 +108,10 @@ class QueryEmbedderTest {
 
         for (int index = 0; index < 20; index++) {
             embedder.embedQuery(
-                    ByteString.copyFromUtf8("query " + index), RequestTrace.NONE, node.getMonotonicMillis() + 2000);
+                    WORKSPACE_KEY,
+                    ByteString.copyFromUtf8("query " + index),
+                    RequestTrace.NONE,
+                    node.getMonotonicMillis() + 2000);
         }
         simulation.runFor(Duration.ofMillis(50));
         assertThat(calls).hasSize(5);

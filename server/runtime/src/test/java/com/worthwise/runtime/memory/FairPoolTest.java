@@ -55,10 +55,11 @@ final class FairPoolTest {
             FairPool.Lease lease = pool.openLease();
             lease.setReserve(reserve);
             lease.tryAssignTenant(tenant);
-            assertThat(lease.tryGrow(100)).isEqualTo(tenant < 39);
+            // The last eighth of the reserve is for smaller tenants.
+            assertThat(lease.tryGrow(100)).isEqualTo(tenant < 35);
             leases.add(lease);
         }
-        assertThat(pool.getUsedAmount()).isEqualTo(CAPACITY + 3900);
+        assertThat(pool.getUsedAmount()).isEqualTo(CAPACITY + 3500);
 
         leases.forEach(FairPool.Lease::close);
         assertThat(reserve.getUsedAmount()).isZero();

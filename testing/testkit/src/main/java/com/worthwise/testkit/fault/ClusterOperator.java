@@ -114,6 +114,11 @@ public final class ClusterOperator {
         callEmbedders("PUT", "/config", Map.of("documents", fields));
     }
 
+    /** Changes {@code fields} of the fake embedders' pool for queries. */
+    public void configureQueryEmbedder(Map<String, ?> fields) {
+        callEmbedders("PUT", "/config", Map.of("queries", fields));
+    }
+
     /** Stops calling the fake embedders that do not answer now, because they were lost with their machines. Their last counts stay. */
     public void removeLostEmbedders() {
         embedders.removeIf(embedder -> {
