@@ -3,6 +3,7 @@ package com.worthwise.gateway;
 import com.worthwise.embedder.Embedder;
 import com.worthwise.gateway.admission.FloodGate;
 import com.worthwise.gateway.admission.NodeBroadcast;
+import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.auth.Authenticator;
@@ -309,7 +310,10 @@ public final class GatewayService implements RoleService, HttpHandler {
                 request.getBody().length,
                 permit.getWorkspaceRequestCount(),
                 route.pool().getRequestCount());
-        return floodGate.runRequest(flow, handler, routes.getBodyExecutor());
+        Executor executor = routes.getBodyExecutor();
+        return route.kind() == RequestKind.PUT || route.kind() == RequestKind.BATCH
+                ? limiter.runWithLimits(() -> floodGate.runRequest(flow, handler, executor), executor)
+                : floodGate.runRequest(flow, handler, executor);
     }
 
     private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {

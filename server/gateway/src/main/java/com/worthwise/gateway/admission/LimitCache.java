@@ -28,6 +28,7 @@ final class LimitCache implements ControllerLink.Participant {
 
     private final NodeContext context;
     private volatile LimitTable table = new LimitTable();
+    private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
     private long savedDigest;
     private long changeCount;
     private boolean updating;
@@ -57,8 +58,21 @@ final class LimitCache implements ControllerLink.Participant {
         return table.getLimits(workspaceId);
     }
 
+    /** Completes once the limits have been the controller's, or the saved ones must serve because it does not answer. */
+    CompletableFuture<Boolean> getLoaded() {
+        return loaded;
+    }
+
+    @Override
+    public void handleHeartbeatFailure() {
+        loaded.complete(true);
+    }
+
     @Override
     public synchronized void handleHeartbeatResponse(HeartbeatResponse response) {
+        if (response.getLimitsDigest() == table.getDigest()) {
+            loaded.complete(true);
+        }
         if (updating) {
             return;
         }
@@ -89,6 +103,7 @@ final class LimitCache implements ControllerLink.Participant {
         updating = false;
         if (fetched != null && changeCount == startChangeCount) {
             table = fetched;
+            loaded.complete(true);
         }
     }
 

@@ -45,12 +45,10 @@ public final class NodeBroadcast {
                         outcomes.stream().anyMatch(Optional::isEmpty)));
     }
 
-    <Q extends MessageLite> void sendToOtherNodes(RpcMethod<Q, ?> method, Q message) {
-        for (String address : directory.listNodeAddresses()) {
-            if (!address.equals(environment.getAddress())) {
-                environment.getTransport().send(address, method, message);
-            }
-        }
+    List<String> listOtherAddresses() {
+        return directory.listNodeAddresses().stream()
+                .filter(address -> !address.equals(environment.getAddress()))
+                .toList();
     }
 
     int countNodes() {

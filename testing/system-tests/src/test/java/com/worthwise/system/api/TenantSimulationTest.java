@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.TenantMethods;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class TenantSimulationTest {
@@ -104,6 +107,59 @@ class TenantSimulationTest {
         api.cluster.startNode(SimulatedApi.GATEWAY);
         api.simulation.runFor(Duration.ofSeconds(2));
         searchWorkspace(api.client, "a").requireProblem(429, "rate_limited");
+    }
+
+    @Test
+    void startingGatewayEnforcesAQuotaThatWasSetWhileItWasDown() {
+        putPage(api.client, "a", "first", 1).requireSuccess();
+        api.cluster.killNode("gateway-2");
+        putLimits("a", "{'max_chunks': 1}");
+        api.simulation
+                .getNetwork()
+                .setInterceptor((message, deliver) -> api.simulation.schedule(
+                        Duration.ofMillis(TenantMethods.LIST_LIMITS.equals(message.method()) ? 1000 : 0),
+                        () -> deliver.accept(message.payload())));
+        api.cluster.startNode("gateway-2");
+        api.simulation.runFor(Duration.ofMillis(500));
+
+        putPage(secondGateway, "a", "second", 1).requireProblem(403, "quota_exceeded");
+    }
+
+    @Test
+    void resumedGatewayDoesNotChargeTheRequestsOfItsPauseAtOnce() {
+        putPage(api.client, "a", "page", 1).requireSuccess();
+        putLimits("a", "{'searches_per_second': 50}");
+        api.cluster.pauseNode("gateway-2");
+        assertThat(countSearchesInTenSeconds(List.of(api.client))).isGreaterThan(300);
+        api.cluster.resumeNode("gateway-2");
+        api.simulation.runFor(Duration.ofSeconds(1));
+
+        searchWorkspace(secondGateway, "a").requireSuccess();
+        assertThat(countSearchesInTenSeconds(List.of(api.client, secondGateway)))
+                .isLessThan(600);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each gateway has a whole bucket, and learns of the others' requests 50 ms later",
+            withExceptions = KnownFailure.class)
+    void burstAtSeveralGatewaysIsOneSecondOfTheRate() {
+        putLimits("a", "{'writes_per_second': 100}");
+        Map<String, Object> batch = Map.of(
+                "operations",
+                IntStream.range(0, 150)
+                        .mapToObj(index ->
+                                Map.of("op", "put", "workspace_id", "a", "document_id", "page" + index, "text", "word"))
+                        .toList());
+
+        long acceptedCount = Stream.of(api.client, secondGateway)
+                .map(gateway -> gateway.startRequest("POST", "/v1/batch", batch))
+                .toList()
+                .stream()
+                .flatMap(reply -> api.client.waitForReply(reply).requireSuccess().findValues("version").stream())
+                .count();
+
+        KnownFailure.runAssertion(() -> assertThat(acceptedCount).isLessThan(150));
     }
 
     @Test
