@@ -12,9 +12,10 @@
 |---|---|
 | A fixed count | Not built. None suits both 200 inputs a second and a remote server with 300 ms of latency |
 | The answers of 250 ms | The others' p50 was 444 ms in the flood. But when the latency rose from 1 to 300 ms without any overload, the limit fell to its minimum, and a workspace with 200 searches a second had 39% refused in the simulator |
-| The answers of 700 ms (chosen) | That workspace has none refused. |
+| The answers of 500 ms | That workspace still had searches refused |
+| The answers of 700 ms (chosen) | It has none refused. In the flood, all 600 searches of the others succeeded, with a p50 of 1.1 s and a p99 of 1.8 s, in one run on three cores of a heavily loaded machine |
 | Measuring the base latency again | Not built. Each gateway would take the queue of the others for base latency, and all would rise to the upper bound |
 
 **Test.** `QueryFloodSimulationTest`.
 
-**Cost.** During a flood, every search waits about 700 ms for its embedding. If the latency exceeds the target without an overload, a gateway runs only 16 queries beyond each workspace's two, and a busy workspace gets 429. Hundreds of workspaces that overload the embedder together are not limited.
+**Cost.** During a flood, every search waits at least 700 ms for its embedding, so one with a shorter `timeout_ms` still fails. If the latency exceeds the target without an overload, a gateway runs only 16 queries beyond each workspace's two, and a busy workspace gets 429. Hundreds of workspaces that overload the embedder together are not limited.

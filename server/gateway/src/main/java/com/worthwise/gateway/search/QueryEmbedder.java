@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
  * input cannot fail the others twice. An {@link EmbeddingQueue} decides which queries start. One that it refuses, or has not
- * started within half of its time, gets 429.
+ * started within a third of its time, gets 429.
  *
  * <p>A server that refuses one query can answer as one that is down. So a query counts as refused only after several rounds, in
  * which round {@code r} has {@code r} failures of the query and then {@code r} successes of an excerpt of it. A server that fails at
@@ -178,7 +178,7 @@ final class QueryEmbedder {
     private synchronized List<Query> removeOverdueQueries() {
         long nowMillis = clock.getMonotonicMillis();
         return queue.removeOverdueQueries(
-                query -> nowMillis - query.arrivalMillis > query.deadlineMillis - nowMillis, nowMillis);
+                query -> 2 * (nowMillis - query.arrivalMillis) > query.deadlineMillis - nowMillis, nowMillis);
     }
 
     private synchronized List<Query> takeBatch() {
