@@ -227,6 +227,14 @@ groups:
             The node halts once its disk is full. Puts get 429 when a second voter is below log.min_free_disk_bytes. Add
             a node, or grow the disk. After large deletions, run worthwise compact, which waits for each replica that
             does not fit into the free space.
+      - alert: WorthwiseErasureBlocked
+        expr: max(worthwise_problems{kind="erasure_blocked"}) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes cannot erase a replica, and may miss erasure.max_delay"
+          description: >-
+            worthwise status names the replica and the cause.
       - alert: WorthwiseErasureOverdue
         expr: worthwise_erasure_overdue_seconds > 0
         for: 15m

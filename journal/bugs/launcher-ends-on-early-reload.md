@@ -8,6 +8,6 @@
 
 **Fix.** The launcher ignores SIGHUP, and the node installs its handler before it reads its settings, so no change is missed. The unit restarts a node that a signal reaches even before the launcher's first line. `bin/package` selects the JDK like the other scripts.
 
-**Test.** `ScriptTest.serviceUnitStartsANode*` sends the signal. `bin/package` was run by hand, because a test would need a second build.
+**Test.** `ScriptTest.serviceUnitStartsANode*` sends the signal. `bin/package` was run once where `java` is 17, and has no test, because that would need a second build.
 
 **Cost.** None.

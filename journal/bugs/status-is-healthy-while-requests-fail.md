@@ -8,6 +8,6 @@
 
 **Fix.** [One list of problems](../one-list-of-problems.md), which the gateway returns and the controller exports.
 
-**Test.** `BackupSimulationTest.statusIsNotHealthyAfterAFailedRestore`, which was expected to fail, `OutageTest`, `ClusterProblemsTest` and `ConsoleTest.namesAFailingBackupWithItsCause`.
+**Test.** `BackupSimulationTest.statusIsNotHealthyAfterAFailedRestore`, which was expected to fail, `OutageTest`, `ClusterProblemsTest`, `NodeEraserTest.reportsABlockedErasure*` and `ConsoleTest.namesAFailingBackupWithItsCause`.
 
 **Cost.** Optional fields in the heartbeat and the status, which release 0.2.0 ignores. The controller's leader builds a status every 2 s.

@@ -152,7 +152,8 @@ public final class Node {
             stallMonitor.start();
         }
         context.problems().setStallReasonSource(stallMonitor::getStallReason);
-        context.problems().addSource(eraser::findProblem);
+        context.problems().addSource(eraser::findBlockedErasure);
+        context.problems().addSource(eraser::findOverdueErasure);
         context.problems()
                 .addSource(() -> Optional.of(describeTimelineConflict())
                         .filter(conflict -> !conflict.isEmpty())

@@ -21,9 +21,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +67,7 @@ public final class NodeEraser implements ControllerLink.Participant {
 
     private volatile ErasureRecord record;
     private volatile @Nullable RequestedPass requested;
+    private volatile Optional<String> blockedReason = Optional.empty();
     private @Nullable ErasurePass periodicPass;
     private @Nullable ErasurePass receiptPass;
     private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
@@ -101,6 +104,7 @@ public final class NodeEraser implements ControllerLink.Participant {
             advancePeriodicPass();
             advanceReceiptPass();
             logWaitReason();
+            updateBlockedReason();
         });
     }
 
@@ -127,13 +131,18 @@ public final class NodeEraser implements ControllerLink.Participant {
         }
     }
 
+    /** Returns a problem while a pass cannot erase a replica. Thread-safe. */
+    public Optional<NodeProblem> findBlockedErasure() {
+        return blockedReason.map(ProblemKind.ERASURE_BLOCKED::createNodeProblem);
+    }
+
     /** Returns a problem once the last complete erasure is older than {@code erasure.max_delay}. Thread-safe. */
-    public Optional<NodeProblem> findProblem() {
+    public Optional<NodeProblem> findOverdueErasure() {
         long overdueMillis = getOverdueMillis();
         return overdueMillis == 0
                 ? Optional.empty()
-                : Optional.of(ProblemKind.ERASURE_OVERDUE.createNodeProblem("the erasure is " + overdueMillis / 1000
-                        + " s later than erasure.max_delay allows, and `worthwise compact` names the cause"));
+                : Optional.of(ProblemKind.ERASURE_OVERDUE.createNodeProblem(
+                        "the erasure is " + overdueMillis / 1000 + " s later than erasure.max_delay allows"));
     }
 
     /** Content that is removed just after one pass has started must be gone when the next one ends. */
@@ -236,6 +245,15 @@ public final class NodeEraser implements ControllerLink.Participant {
                         periodElapsedMillis,
                         maxDelayMillis / MIN_RECEIPT_DELAY_DIVISOR,
                         maxDelayMillis / RECEIPT_DELAY_DIVISOR);
+    }
+
+    private void updateBlockedReason() {
+        RequestedPass current = requested;
+        blockedReason = Stream.of(current == null ? null : current.pass(), periodicPass, receiptPass)
+                .filter(Objects::nonNull)
+                .map(ErasurePass::getWaitReason)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst();
     }
 
     /** A pass starts long before its deadline, so the operator has time to remove the cause. */

@@ -21,6 +21,7 @@ public enum ProblemKind {
     DISK_FULL(true, "Disk nearly full"),
     BACKUP_FAILING(true, "Backup failing"),
     BACKUP_LAGGING(true, "Backup behind"),
+    ERASURE_BLOCKED(false, "Erasure blocked"),
     ERASURE_OVERDUE(false, "Erasure overdue"),
     REPLICA_QUARANTINED(false, "Replica quarantined");
 

@@ -42,6 +42,24 @@ class NodeEraserTest {
         eraser.start();
     }
 
+    @Test
+    void reportsABlockedErasureBeforeItIsOverdue() {
+        ErasureTarget closed = new ClosedReplica("closed replica", KeyRanges.ALL_KEYS);
+        targets.add(closed);
+
+        simulation.runFor(MAX_DELAY.minusMinutes(1));
+        assertThat(eraser.findBlockedErasure().orElseThrow().getDetail()).contains("closed replica");
+        assertThat(eraser.findOverdueErasure()).isEmpty();
+
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(eraser.findOverdueErasure()).isPresent();
+
+        targets.remove(closed);
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(eraser.findBlockedErasure()).isEmpty();
+        assertThat(eraser.findOverdueErasure()).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"false,false", "true,false", "false,true"})
     void meetsTheDeadlineDespiteRestartsOrFailingReplicas(boolean restarting, boolean othersFail) {

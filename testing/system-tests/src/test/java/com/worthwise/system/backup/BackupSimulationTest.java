@@ -422,6 +422,8 @@ class BackupSimulationTest {
             assertThat(reply.status()).as("%s", reply.parseTree()).isEqualTo(503);
             assertThat(reply.parseTree().toString()).contains("being restored");
         }
+        assertThat(source.operator.findStatus("").orElseThrow().problems())
+                .anyMatch(problem -> problem.detail().contains("workspace \"notes\" refuses requests"));
         source.flushBackup();
         assertThat(source.requireOutcome(
                         "failed", "restores", RestoreRequest.ofWorkspace(URL, null, "notes", "copy", false)))

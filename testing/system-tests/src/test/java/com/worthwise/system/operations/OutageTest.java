@@ -133,6 +133,7 @@ final class OutageTest {
         "state_unknown, WorthwiseNodeSilent",
         "redundancy_reduced, WorthwiseRedundancyReduced",
         "requests_failing, WorthwiseRequestsRefused",
+        "erasure_blocked, WorthwiseErasureBlocked",
         "backup_lagging, WorthwiseBackupLagging"
     })
     void problemOfTheLeaderFiresOnlyItsAlert(String kind, String alertName) throws Exception {
