@@ -24,8 +24,11 @@ indexes had already taken. It withheld its maximum without freeing a byte, and t
 A run with only the first fix showed a second cause. malloc had huge pages, and a trim unmaps parts of them. The cgroup stays charged for those parts until the kernel splits the pages, and it
 evicts the page cache first: a node had 3,249 MiB resident and 36 of page cache, and was at its limit.
 
+A third cause appeared in the metrics of a later run. The first load of an index can last as long as the import, and its reservation stayed that of 50,000 chunks: 52 MiB for 4 million.
+
 **Fix.**
 
+- A loading index reserves what an import adds to it.
 - When the cache has nothing left, the governor evicts indexes: small ones, then residual planes, then the lists of the smallest large ones. It admits them again only as far as memory is
   measured to be free, so they do not alternate between loading and eviction. Near the limit it checks every 50 ms.
 - malloc has no huge pages. Their gain had never been measured, and the lists have their own.
@@ -33,6 +36,20 @@ evicts the page cache first: a node had 3,249 MiB resident and 36 of page cache,
 
 A larger planned overhead was rejected: it would waste memory on most nodes, and still be a guess.
 
-**Tests.** `MemoryGovernorTest.evictsIndexesThatLeaveNoCacheAndAdmitsThemWhenTheyFitAgain`, `MemoryGovernorTest.waitsForAnEvictedIndexToBeFreed` and `IndexCacheTest`.
+**Tests.** `MemoryGovernorTest`, `IndexCacheTest` and `SearchTest.indexThatLoadsDuringAnImportReservesTheImportedEntries`.
 
-**Cost.** A node that would have been killed searches without some planes, or scans a shard from disk, and logs that.
+**Cost.** A node that would have been killed searches without some planes, or scans a shard from disk, and logs that. The CPU cost of malloc without huge pages was not measured.
+
+## Open: the command still misses its latency limits
+
+No node was killed in four runs with the governor's fix, three of them on an otherwise idle machine of 32 cores. In those three, the search p99 was 1.7 to 2.1 s, and nearly every search got 429 or was `partial`.
+
+The source's index leaves its two nodes no room for the targets' indexes. The split cuts over all the same, because waiting would free nothing, and one of its three parts then has no
+replica with an index. Its searches scan 2 million chunks, never finish, and take the disk from the loads. In the last run those ended 140 s after the cut-over, and the warm-up is 90 s.
+
+Two changes preceded that run, and neither was measured alone:
+
+- A scan gets 2 threads while its index loads, instead of 3/8 of the cores. Loads beside scans advanced by about 6,000 chunks/s on a node before, and by 11,000 to 25,000 after.
+- A load encodes the vectors of a concurrent import in parallel. In an earlier run the source's first load had started again after 4.8 million chunks, probably because its queue overflowed.
+
+Not tried: letting one of the source's replicas give its memory to the targets, or placing one replica of each part on a node with free memory.

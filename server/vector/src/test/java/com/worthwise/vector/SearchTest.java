@@ -407,6 +407,22 @@ class SearchTest {
     }
 
     @Test
+    void indexThatLoadsDuringAnImportReservesTheImportedEntries() {
+        cluster = new VectorCluster(4, Settings.DEFAULTS);
+        TestReplica replica = cluster.getReplica(2);
+        cluster.importDocuments("w", 20_000, 8);
+        double[] reservedBytes = {0};
+
+        cluster.simulation.runUntil("the index is loaded", Duration.ofMinutes(5), () -> {
+            boolean loaded = replica.getMeter("index.loads") > 0;
+            reservedBytes[0] = loaded ? reservedBytes[0] : replica.getMeter("index.bytes");
+            return loaded;
+        });
+
+        assertThat(reservedBytes[0]).isGreaterThan(0.95 * replica.getMeter("index.bytes"));
+    }
+
+    @Test
     void scansYieldToTheLoadOfTheirIndex() {
         cluster = new VectorCluster(4, Settings.DEFAULTS.with(VectorSettings.INDEX_CACHE_SIZE, "7MiB"));
         for (String workspaceId : List.of("v", "w")) {

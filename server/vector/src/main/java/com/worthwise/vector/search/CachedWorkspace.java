@@ -298,7 +298,10 @@ final class CachedWorkspace {
             builder.loadIndex(
                     created,
                     source,
-                    () -> growReservation(created.getStatistics().size()),
+                    () -> {
+                        growReservation(created.getStatistics().size());
+                        replica.getLoop().execute(() -> reserveImportedEntries(created.getStatistics()));
+                    },
                     () -> finishLoad(created, true));
         }
     }
@@ -427,6 +430,15 @@ final class CachedWorkspace {
     private void growReservation(IndexCache.Size size) {
         if (size.heapBytes() > reservedSize.heapBytes()) {
             reserveMemory(reservedChunkCount, new IndexCache.Size(size.heapBytes(), reservedSize.nativeBytes()));
+        }
+    }
+
+    /** A load can last as long as an import, and then holds many times the entries that it began with. */
+    private void reserveImportedEntries(WorkspaceIndex.Statistics statistics) {
+        if (!dropped && statistics.entryCount() > reservedChunkCount + reservedChunkCount / 32) {
+            sectionBytes = measureSectionBytes();
+            reserveMemory(statistics.entryCount(), statistics.size());
+            Objects.requireNonNull(planeLoader).growFirstPlane(statistics.entryCount());
         }
     }
 

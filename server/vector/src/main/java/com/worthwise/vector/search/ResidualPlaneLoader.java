@@ -121,6 +121,14 @@ final class ResidualPlaneLoader {
         applyReservations();
     }
 
+    /** Call it on the loop when a load has outgrown its estimate. The index can lose its plane, but gains none. */
+    void growFirstPlane(long chunkCount) {
+        if (countReservedPlanes() > 0) {
+            reserveFirstPlane(chunkCount);
+            applyReservations();
+        }
+    }
+
     /** Returns the memory to the cache. The caller closes the index, which frees it. */
     void close() {
         closed = true;
