@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.copy.BackupSnapshot;
 import com.worthwise.log.copy.RestoreSteps;
+import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.rows.AppliedState;
@@ -49,6 +50,9 @@ final class PartitionBackup implements BackupReplica {
     private final Executor readExecutor;
     private final long nodeStartMillis;
 
+    /** The last version that the replica had when it opened, or that a leader had assigned before this process started. */
+    private volatile long versionAtStart;
+
     PartitionBackup(
             PartitionReplica replica,
             Database database,
@@ -61,6 +65,19 @@ final class PartitionBackup implements BackupReplica {
         this.textRepair = textRepair;
         readExecutor = context.getBacklogExecutor();
         nodeStartMillis = context.getStartMillis();
+        versionAtStart = state.getApplied().getAppliedVersion();
+    }
+
+    /** Takes in the position after a command, on the group's loop. */
+    void observePosition(PositionRow position) {
+        if (position.getWallClockMillis() < nodeStartMillis) {
+            versionAtStart = position.getAppliedVersion();
+        }
+    }
+
+    /** A rewind restarts every process, which then assigns the last versions of {@code chain} again. */
+    private boolean excludesRewind(ObjectChain chain) {
+        return nodeStartMillis <= chain.getCompleteMillis() || versionAtStart >= chain.getVersion();
     }
 
     @Override
@@ -70,7 +87,8 @@ final class PartitionBackup implements BackupReplica {
 
     @Override
     public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
-        return BackupSnapshot.openSnapshot(database, previous, nodeStartMillis).map(RepairingReader::new);
+        return BackupSnapshot.openSnapshot(database, previous, this::excludesRewind)
+                .map(RepairingReader::new);
     }
 
     @Override

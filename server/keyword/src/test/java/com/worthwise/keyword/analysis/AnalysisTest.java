@@ -10,6 +10,7 @@ import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.text.Chunker;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.protocol.text.PageText;
+import com.worthwise.simulator.KnownFailure;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -146,28 +147,30 @@ class AnalysisTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Digits belong to the part before them", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "Digits belong to the part before them", withExceptions = KnownFailure.class)
     void matchesAPartOfAnIdentifierWithoutItsDigits() {
-        assertThat(matchesText("oauth", "OAuth2Client")).isTrue();
+        KnownFailure.runAssertion(
+                () -> assertThat(matchesText("oauth", "OAuth2Client")).isTrue());
     }
 
     @Test
-    @ExpectedToFail(value = "Only pairs of parts have terms", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "Only pairs of parts have terms", withExceptions = KnownFailure.class)
     void matchesThreePartsOfAnIdentifier() {
-        assertThat(matchesText("getusername", "getUserNameById")).isTrue();
+        KnownFailure.runAssertion(
+                () -> assertThat(matchesText("getusername", "getUserNameById")).isTrue());
     }
 
     @Test
-    @ExpectedToFail(value = "A query keeps its first 512 terms", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "A query keeps its first 512 terms", withExceptions = KnownFailure.class)
     void matchesTheLastTermOfALongQuery() {
         String query = IntStream.range(0, 600).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
-        assertThat(matchesText(query, "w599")).isTrue();
+        KnownFailure.runAssertion(() -> assertThat(matchesText(query, "w599")).isTrue());
     }
 
     @Test
     @ExpectedToFail(
             value = "Beyond 256 bytes, a title counts for the first chunk only",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void endOfALongTitleCountsForEveryChunk() {
         byte[] text = ("one ".repeat(200) + "\n\n" + "two ".repeat(200)).getBytes(UTF_8);
         List<KeywordDocument.Chunk> chunks = new KeywordDocument(
@@ -178,7 +181,8 @@ class AnalysisTest {
                                 .build(),
                         new DocumentText(Chunker.splitText(text), new PageText(PageText.compressText(text)), null))
                 .listChunks();
-        assertThat(chunks.getLast().titleTerms()).isEqualTo(chunks.getFirst().titleTerms());
+        KnownFailure.runAssertion(() -> assertThat(chunks.getLast().titleTerms())
+                .isEqualTo(chunks.getFirst().titleTerms()));
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The batches of a state copy, all from one snapshot, so that their end is a state that the partition had. */
@@ -49,10 +50,10 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
      * Implements {@link BackupReplica#openExport}. A split's child continues the versions of its parent, and so its chain. A
      * forced recovery can have discarded rows that the chain has, and so can a restore of all disks from copies.
      *
-     * @param nodeStartMillis the wall clock at the start of this process
+     * @param excludesRewind accepts a chain whose versions were not assigned again since the start of this process
      */
     public static Optional<BackupSnapshot> openSnapshot(
-            Database database, @Nullable ObjectChain previous, long nodeStartMillis) {
+            Database database, @Nullable ObjectChain previous, Predicate<ObjectChain> excludesRewind) {
         Database.Snapshot snapshot = database.createSnapshot();
         boolean usable = false;
         try {
@@ -63,7 +64,7 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
                             && previous.getRecoveryCount()
                                     == PartitionEpochs.getRecoveryCount(opened.partition.getEpoch())
                             && previous.getLostVersionsList().equals(opened.partition.getLostVersionsList())
-                            && opened.hasHistoryOf(previous, nodeStartMillis));
+                            && opened.hasHistoryOf(previous, excludesRewind));
             return usable ? Optional.of(opened) : Optional.empty();
         } finally {
             if (!usable) {
@@ -73,19 +74,17 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
     }
 
     /**
-     * Returns false if the versions of {@code chain} may have been assigned again. If a later change has replaced its last one, only
-     * a process that has run since its export knows that the disks were not rewound.
+     * Returns false if the versions of {@code chain} may have been assigned again. If a later change has replaced its last one, the
+     * rows cannot tell.
      */
-    private boolean hasHistoryOf(ObjectChain chain, long nodeStartMillis) {
+    private boolean hasHistoryOf(ObjectChain chain, Predicate<ObjectChain> excludesRewind) {
         LastChange expected = new LastChange(chain.getLastChangeVersion(), chain.getLastChangeLogTimeMillis());
         // Only a chain that has been in a manifest has completeMillis.
         if (expected.version() == 0 || chain.getCompleteMillis() == 0) {
             return true;
         }
         LastChange actual = findLastChange(chain.getVersion());
-        return actual.version() < expected.version()
-                ? nodeStartMillis <= chain.getCompleteMillis()
-                : actual.equals(expected);
+        return actual.version() < expected.version() ? excludesRewind.test(chain) : actual.equals(expected);
     }
 
     /** A cursor only advances, so this reads growing ranges that end at {@code maxVersion}. */

@@ -69,12 +69,14 @@ final class CrashBackoff {
         outageObserved = true;
     }
 
-    /** An {@code overdue} response counts as an outage, because a server may hold requests while it restarts its worker. */
-    void recordSuccess(EmbedderCall call, boolean overdue, long nowMillis) {
+    /** An {@code overdue} response counts as an outage, because a server may hold requests while it restarts its worker. Returns true if an outage has ended. */
+    boolean recordSuccess(EmbedderCall call, boolean overdue, long nowMillis) {
+        boolean outageEnded = false;
         // The server may have accepted an earlier call before it crashed.
         if (call.startMillis >= lastFailureMillis) {
             if ((outageObserved || overdue) && lastFailureMillis <= nowMillis - MIN_OUTAGE_MILLIS) {
                 attributeOutage(nowMillis);
+                outageEnded = true;
             }
             failedCalls.clear();
             outageObserved = false;
@@ -90,6 +92,7 @@ final class CrashBackoff {
                     .values()
                     .removeIf(crashes -> crashes.documentKeysByChunk.isEmpty() || hasExpired(crashes, nowMillis));
         }
+        return outageEnded;
     }
 
     /** Returns true if {@code task} is of a document or workspace that has recently crashed the server. */

@@ -285,7 +285,9 @@ public final class EmbeddingScheduler {
         if (overdue && call.purpose == Purpose.SERVER_TEST) {
             verdicts.discardEvidence();
         }
-        crashBackoff.recordSuccess(call, overdue, nowMillis);
+        if (crashBackoff.recordSuccess(call, overdue, nowMillis)) {
+            queue.undoHalving();
+        }
         if (call.purpose == Purpose.RETRY) {
             retrySlot.recordSuccess(call, overdue, nowMillis);
         } else if (call.purpose != Purpose.SERVER_TEST) {

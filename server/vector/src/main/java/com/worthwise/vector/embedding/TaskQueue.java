@@ -5,6 +5,7 @@ import com.worthwise.embedder.Embedder;
 import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.routing.queue.FairQueue;
 import com.worthwise.vector.message.RetryCause;
+import com.worthwise.vector.pending.FailureHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -137,6 +138,20 @@ final class TaskQueue {
         }
         while (suspectDocumentKeys.size() > MAX_SUSPECT_DOCUMENT_COUNT) {
             suspectDocumentKeys.removeFirst();
+        }
+    }
+
+    /** Every batch fails during an outage, so the halved ones would drain its backlog one chunk at a time. */
+    void undoHalving() {
+        for (EmbeddingTask task : isolatedTasks.removeLeadingElements(_ -> true)) {
+            FailureHistory history = task.chunk.failureHistory;
+            if (history != null
+                    && history.maxBatchSize > 0
+                    && history.soloFailureCount == 0
+                    && !crashBackoff.coversTask(task)) {
+                history.maxBatchSize = embedder.getMaxBatchInputs();
+            }
+            isolatedTasks.addLast(task);
         }
     }
 

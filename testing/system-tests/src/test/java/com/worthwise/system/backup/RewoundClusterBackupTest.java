@@ -3,23 +3,74 @@ package com.worthwise.system.backup;
 import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk of a cluster is restored from a copy, so that it assigns versions again which its backup already has. */
 class RewoundClusterBackupTest {
+    private final SimulatedObjectStore bucket = new SimulatedObjectStore();
+    private final BackupCluster source =
+            new BackupCluster(1, "all=3", bucket, "backup.url", URL, "log.initial_partition_count", "1");
+    private final List<String> names = source.listAllNodes();
+
     /** With one document, none of the versions that were assigned twice remains in the log. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 10})
-    void restoreHasOnlyTheHistoryAfterTheRewind(int documentCount) {
-        SimulatedObjectStore bucket = new SimulatedObjectStore();
-        BackupCluster source =
-                new BackupCluster(1, "all=3", bucket, "backup.url", URL, "log.initial_partition_count", "1");
-        List<String> names = source.listAllNodes();
+    @CsvSource({"1,false", "10,false", "10,true"})
+    void restoreHasOnlyTheHistoryAfterTheRewind(int documentCount, boolean restartsAgain) {
+        assertThat(restoreAfterRewind(documentCount, restartsAgain)).isEqualTo(source.listRecords("notes"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither the rows nor the process remember the versions that were assigned twice",
+            withExceptions = KnownFailure.class)
+    void rewindIsDetectedAfterItsWritesWereReplacedAndTheNodesRestarted() {
+        List<JsonNode> restoredRecords = restoreAfterRewind(1, true);
+        List<JsonNode> expectedRecords = source.listRecords("notes");
+
+        KnownFailure.runAssertion(() -> assertThat(restoredRecords).isEqualTo(expectedRecords));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restartDuringEditsOfOnePageStartsNoFullCopy(boolean killed) {
+        source.putPages("notes", 40);
+        source.putDocument("notes", "draft", Map.of("text", "first"));
+        source.flushBackup();
+        long storedBytes = countStoredBytes();
+        bucket.setFaults(SimulatedObjectStore.Faults.UNREACHABLE);
+        source.putDocument("notes", "draft", Map.of("text", "second"));
+        if (killed) {
+            names.forEach(source.cluster::killNode);
+        } else {
+            source.cluster.stopNodes(names);
+        }
+        source.cluster.waitFor(Duration.ofSeconds(1));
+        names.forEach(source.cluster::startNode);
+        source.putDocument("notes", "draft", Map.of("text", "third"));
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.flushBackup();
+
+        assertThat(countStoredBytes() - storedBytes).isLessThan(storedBytes / 2);
+    }
+
+    private long countStoredBytes() {
+        return bucket.getObjects().subMap("data/", "data0").values().stream()
+                .mapToLong(object -> object.size())
+                .sum();
+    }
+
+    private List<JsonNode> restoreAfterRewind(int documentCount, boolean restartsAgain) {
         source.putDocument("notes", "first", Map.of("text", "kept"));
         source.cluster.stopNodes(names);
         names.forEach(source.cluster::saveDisk);
@@ -36,11 +87,15 @@ class RewoundClusterBackupTest {
         for (int index = 0; index < 10; index++) {
             source.putDocument("notes", "new-" + index % documentCount, Map.of("text", "revision " + index));
         }
+        if (restartsAgain) {
+            source.cluster.stopNodes(names);
+            names.forEach(source.cluster::startNode);
+        }
         bucket.setFaults(SimulatedObjectStore.Faults.NONE);
         source.flushBackup();
 
         BackupCluster target = new BackupCluster(2, "all=1", bucket);
         target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
-        assertThat(target.listRecords("notes")).isEqualTo(source.listRecords("notes"));
+        return target.listRecords("notes");
     }
 }
