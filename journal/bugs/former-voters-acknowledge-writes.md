@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the log (a model), on real processes. **This is not fixed.**
 
-**How it shows.** Two members of a partition are cut off together, and `recover --partition` continues from the third. Until their next heartbeat succeeds, which can be seconds after the network has healed,
+**How it shows.** Two members of a partition are cut off together, and `recover --partition` continues from the third. Until their next heartbeat succeeds, which was 0.3 s after the network had healed in one run,
 their gateways serve outdated pages and acknowledge writes. Those are kept only in the quarantine.
 
 **Cause.** The two are a majority of their own membership, and have received no message since the cut.

@@ -8,6 +8,6 @@
 
 **Fix.** The timeout is gone. It gained nothing, because the rebuild needs the same scan.
 
-**Test.** `DamagedRowReplaySimulationTest.textThatOnlyTheStoresHaveSurvives*`, with the scans dropped for 60 s.
+**Test.** `DamagedTextSimulationTest.textStoreKeepsTheOnlyCopy*`.
 
 **Cost.** None.

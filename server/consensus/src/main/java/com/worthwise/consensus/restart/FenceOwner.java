@@ -43,6 +43,8 @@ public final class FenceOwner {
         long token;
         boolean calling;
         boolean impaired;
+        /** Unlike {@link #failure}, it outlasts the peer's own calls. */
+        boolean lastCallFailed;
         /** Of the last call, or null if the peer was heard since. */
         @Nullable
         RpcStatus failure;
@@ -268,6 +270,7 @@ public final class FenceOwner {
     /**
      * Except at a clean stop, a majority must have been heard since the latest silence began. The peers of a replica that is cut off become
      * silent one by one, and with the last one as its witness it could neither revoke the fence nor observe that witness's exit.
+     * Nor could it revoke the fence at a witness that only sends.
      */
     private boolean isFenceDue(MembershipRecord membership) {
         if (stopPreparation != null) {
@@ -279,6 +282,8 @@ public final class FenceOwner {
                 .max()
                 .orElse(Long.MIN_VALUE);
         return context.getNowMillis() >= nextFenceMillis
+                && peersByAddress.entrySet().stream()
+                        .noneMatch(entry -> entry.getValue().lastCallFailed && !isSilent(entry.getKey()))
                 && Memberships.isMajority(membership, address -> {
                     Peer peer = peersByAddress.get(address);
                     // The only voter that is no peer is this replica.
@@ -318,6 +323,7 @@ public final class FenceOwner {
                 context.loop(),
                 response -> {
                     peer.calling = false;
+                    peer.lastCallFailed = false;
                     peer.token = response.getToken();
                     peer.exitWatch.recordResponse(response.getProcessId(), hasFence());
                     peer.witnessedFence = response.getWitnessed() ? fence : null;
@@ -330,6 +336,7 @@ public final class FenceOwner {
                 },
                 failure -> {
                     peer.calling = false;
+                    peer.lastCallFailed = true;
                     // A process that is starting fails calls in other ways, and is still silent.
                     if (peer.failure != RpcStatus.UNREACHABLE) {
                         peer.failure = RpcException.fromFailure(failure).getStatus();

@@ -12,7 +12,6 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.PatchDocument;
-import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
@@ -180,9 +178,8 @@ class DamagedRowReplaySimulationTest {
         assertRecoveredOutcomes(earlierVersion);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void textThatOnlyTheStoresHaveSurvivesTheirResetAfterARecovery(boolean scansDropped) {
+    @Test
+    void textThatOnlyTheStoresHaveSurvivesTheirResetAfterARecovery() {
         String text = String.join(
                 " ", new Random(1).longs(800).mapToObj(Long::toHexString).toList());
         workspace
@@ -200,16 +197,8 @@ class DamagedRowReplaySimulationTest {
         // The state copies of the other members could fetch the text just before the reset.
         List<String> otherNodes = logNodes.subList(1, logNodes.size());
         otherNodes.forEach(cluster::killNode);
-        if (scansDropped) {
-            cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
-                if (!(message.payload() instanceof ScanDocumentsRequest)) {
-                    deliver.accept(message.payload());
-                }
-            });
-        }
         forceRecovery();
-        cluster.waitFor(Duration.ofSeconds(scansDropped ? 60 : 5));
-        cluster.getSimulation().getNetwork().removeInterceptor();
+        cluster.waitFor(Duration.ofSeconds(5));
         otherNodes.forEach(cluster::startNode);
         cluster.waitFor(Duration.ofSeconds(30));
 

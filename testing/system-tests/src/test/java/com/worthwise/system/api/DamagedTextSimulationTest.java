@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,43 @@ class DamagedTextSimulationTest {
 
         assertThat(readPageText()).isEqualTo(text);
         assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).contains("page");
+    }
+
+    @Test
+    void textStoreKeepsTheOnlyCopyWhileTheLogIsUnreachableAfterAForcedRecovery() {
+        String survivor = logNodes.getFirst();
+        cluster.stopNodes(List.of(survivor));
+        api.workspace.putText("lost", "lost text");
+        cluster.waitFor(Duration.ofSeconds(3));
+        logNodes.subList(1, 3).forEach(cluster::destroyNode);
+        damageText(survivor);
+        cluster.startNode(survivor);
+        // Each store node is cut off from its first scan on.
+        Set<String> cutAddresses = new HashSet<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof ScanDocumentsRequest) {
+                cutAddresses.add(message.sender());
+            }
+            if (!cutAddresses.contains(message.sender()) && !cutAddresses.contains(message.receiver())) {
+                deliver.accept(message.payload());
+            }
+        });
+
+        for (String node : logNodes.subList(1, 3)) {
+            cluster.callNode(
+                    survivor,
+                    ControlMethods.RECOVER_LOST_NODE,
+                    RecoverLostNodeRequest.newBuilder()
+                            .setNode(node)
+                            .setAcceptDataLoss(true)
+                            .build());
+        }
+        cluster.waitFor(Duration.ofSeconds(60));
+        assertThat(cutAddresses).anyMatch(address -> address.startsWith("text-"));
+        api.simulation.getNetwork().removeInterceptor();
+        cluster.waitFor(Duration.ofSeconds(30));
+
+        assertThat(readPageText()).isEqualTo(text);
     }
 
     private String readPageText() {

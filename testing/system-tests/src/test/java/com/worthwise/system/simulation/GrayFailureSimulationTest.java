@@ -109,6 +109,7 @@ class GrayFailureSimulationTest {
         cluster.waitFor(DETECTION_TIMEOUT.multipliedBy(2));
 
         cluster.stopNodes(List.of("node-2"));
+        cluster.waitFor(Duration.ofSeconds(5));
         cluster.startNode("node-2");
         cluster.waitFor(DETECTION_TIMEOUT.multipliedBy(2));
 

@@ -3,6 +3,7 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.protocol.LogMethods;
@@ -94,6 +95,8 @@ class EmptyReplacementTest {
         lostNames.forEach(cluster::destroyNode);
         cluster.startNode(survivorName);
         cluster.waitFor(Duration.ofSeconds(5));
+        // An empty partition needs the controller.
+        cluster.callNode(survivorName, ConsensusMethods.TRUST_DISKS, Empty.getDefaultInstance());
 
         lostNames.forEach(
                 name -> assertThat(SplitCluster.listEmptiedPartitionIds(split.recoverWithDataLoss(survivorName, name)))

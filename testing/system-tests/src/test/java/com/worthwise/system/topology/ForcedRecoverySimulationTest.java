@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.system.simulation.SimulatedCluster;
@@ -20,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -113,15 +114,25 @@ class ForcedRecoverySimulationTest {
         System.out.println(
                 "recovering partition " + partition.shardId() + " from " + survivorName + " without " + lostNames);
 
-        Set<Long> lossyIds = declareNodesLost(survivorName, lostNames);
+        RecoverLostNodeResponse losses = declareNodesLost(survivorName, lostNames);
         lostNames.forEach(_ -> cluster.addNode("log"));
         cluster.waitFor(Duration.ofSeconds(20));
-        partitionsByWorkspace.values().removeIf(shard -> !lossyIds.contains(Long.parseLong(shard.shardId())));
+        partitionsByWorkspace.entrySet().removeIf(entry -> !reportsLoss(losses, entry.getKey(), entry.getValue()));
         return partitionsByWorkspace.keySet();
     }
 
-    private Set<Long> declareNodesLost(String calledName, List<String> lostNames) {
-        Set<Long> lossyIds = new TreeSet<>();
+    /** A split can have moved the workspace out of {@code earlierPartition}. */
+    private static boolean reportsLoss(
+            RecoverLostNodeResponse losses, String workspaceId, ClusterStatus.Shard earlierPartition) {
+        return losses.getLossyGroupIdsList().contains(Long.parseLong(earlierPartition.shardId()))
+                || losses.getReplacementsList().stream()
+                        .anyMatch(replacement -> losses.getLossyGroupIdsList().contains(replacement.getPartitionId())
+                                && KeyRanges.containsKey(replacement.getRange(), Keys.createWorkspaceKey(workspaceId)));
+    }
+
+    /** Returns the merged responses. */
+    private RecoverLostNodeResponse declareNodesLost(String calledName, List<String> lostNames) {
+        RecoverLostNodeResponse.Builder merged = RecoverLostNodeResponse.newBuilder();
         for (int pass = 0; pass < 2; pass++) {
             for (String name : lostNames) {
                 RecoverLostNodeResponse response = cluster.callNode(
@@ -131,13 +142,13 @@ class ForcedRecoverySimulationTest {
                                 .setNode(name)
                                 .setAcceptDataLoss(true)
                                 .build());
-                lossyIds.addAll(response.getLossyGroupIdsList());
+                merged.mergeFrom(response);
                 assertThat(pass == 0 || response.getPendingGroupIdsCount() == 0)
                         .as("%s", response)
                         .isTrue();
             }
         }
-        return lossyIds;
+        return merged.build();
     }
 
     private ClusterStatus.Shard getPartition(String workspaceId) {

@@ -239,6 +239,8 @@ class LostNodeRecoveryTest {
 
         cluster.killNode("node-2");
         cluster.emptyDisk("node-2");
+        // A leader that has not stepped down yet would assign the replica.
+        cluster.waitFor(Duration.ofSeconds(5));
         cluster.startNode("node-2");
         cluster.waitFor(Duration.ofSeconds(30));
 
