@@ -17,6 +17,7 @@ import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
+import com.worthwise.control.recovery.DirectoryRebuild;
 import com.worthwise.control.recovery.OverlapResolver;
 import com.worthwise.control.recovery.PartitionReplacer;
 import com.worthwise.control.recovery.RestoreRegistry;
@@ -295,6 +296,10 @@ final class ControllerLeader {
 
     CompletableFuture<PartitionReplacement> replacePartition(ReplacePartitionRequest request) {
         return new PartitionReplacer(cluster, overlaps).startReplacement(request);
+    }
+
+    CompletableFuture<Empty> rebuildDirectory(ReplacePartitionRequest request) {
+        return new DirectoryRebuild(context, partitions).recordPartitions(request.getSurvivingPartitionsList());
     }
 
     CompletableFuture<Empty> readmitNode(NodeDescriptor node) {

@@ -152,6 +152,7 @@ public final class ControllerService implements RoleService {
                 TenantMethods.LIST_LIMITS, (current, _) -> current.getLimits().listLimits());
         registerLeaderHandler(ControlMethods.DECLARE_NODE_LOST, ControllerLeader::declareNodeLost);
         registerLeaderHandler(ControlMethods.REPLACE_PARTITION, ControllerLeader::replacePartition);
+        registerLeaderHandler(ControlMethods.REBUILD_DIRECTORY, ControllerLeader::rebuildDirectory);
         registerLeaderHandler(ControlMethods.READMIT_NODE, ControllerLeader::readmitNode);
         registerLeaderHandler(ControlMethods.REGISTER_NODE, ControllerLeader::registerNode);
         registerLeaderHandler(

@@ -127,6 +127,10 @@ public final class ControlMethods {
     public static final RpcMethod<ReplacePartitionRequest, PartitionReplacement> REPLACE_PARTITION =
             new RpcMethod<>(348, "replace_partition", ReplacePartitionRequest.parser(), PartitionReplacement.parser());
 
+    /** For the leader of a controller that a recovery has founded without any state. Only {@code surviving_partitions} is set. */
+    public static final RpcMethod<ReplacePartitionRequest, Empty> REBUILD_DIRECTORY =
+            new RpcMethod<>(357, "rebuild_directory", ReplacePartitionRequest.parser(), Empty.parser());
+
     /** One-way, from a recovery to every node: a new partition that the directory cannot list yet. */
     public static final RpcMethod<PartitionLocation, Empty> ANNOUNCE_PARTITION =
             new RpcMethod<>(349, "announce_partition", PartitionLocation.parser(), Empty.parser());

@@ -133,7 +133,9 @@ public final class RaftHost {
     public <S extends StateMachine> LocalReplicas<S> openControllerReplicas(
             StateMachineFactory<S> factory, SoleVoterGuard guard) {
         host.soleVoterGuard = guard;
-        return openReplicas(groupId -> groupId == CONTROLLER_GROUP_ID, factory);
+        ReplicaSet<S> replicas = openReplicas(groupId -> groupId == CONTROLLER_GROUP_ID, factory);
+        host.controllerFounder = replicas::forceEmptyReplica;
+        return replicas;
     }
 
     /** Registers the node and starts the stored replicas of all other groups. Call it once. */
@@ -312,7 +314,7 @@ public final class RaftHost {
         LOGGER.warn("an operator has deleted the quarantined replica {}", name);
     }
 
-    private <S extends StateMachine> LocalReplicas<S> openReplicas(
+    private <S extends StateMachine> ReplicaSet<S> openReplicas(
             LongPredicate groupIds, StateMachineFactory<S> factory) {
         ReplicaSet<S> replicas = new ReplicaSet<>(host, files, factory, replicasByGroupId);
         synchronized (files) {

@@ -155,8 +155,7 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         return deleteReplicaIfRemoved(groupId, memberAddresses)
                 .thenCompose(_ -> changeInBackground(() -> {
                     if (!replicasByGroupId.containsKey(groupId)) {
-                        long replicaId = random.nextLong(1L << 32, Long.MAX_VALUE);
-                        createEmptyReplica(groupId, createRecord(groupId, replicaId, memberAddresses), true);
+                        createEmptyReplica(groupId, createRecord(groupId, drawReplicaId(), memberAddresses), true);
                     }
                     LocalReplica<S> replica = getReplica(groupId, RpcStatus.INTERNAL);
                     if (!replica.isTrusted()
@@ -219,6 +218,36 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
                             .closeFuture
                             .thenCompose(_ -> quarantineReplica(groupId, reason).thenApply(_ -> true));
                 });
+    }
+
+    /** Continues the group of {@code step} without any state. An existing replica, which is incomplete, is quarantined. */
+    CompletableFuture<?> forceEmptyReplica(RecoveryStep step) {
+        long groupId = step.getGroupId();
+        return quarantineReplica(groupId, "a forced recovery has founded its group again")
+                .thenCompose(_ -> changeInBackground(() -> {
+                    if (replicasByGroupId.containsKey(groupId)) {
+                        throw new RpcException(
+                                RpcStatus.UNAVAILABLE, "a replica of group " + groupId + " has just been created");
+                    }
+                    Member self = Member.newBuilder()
+                            .setReplicaId(drawReplicaId())
+                            .setAddress(host.environment.getAddress())
+                            .build();
+                    ReplicaRecord record = createRecord(groupId, self.getReplicaId(), List.of())
+                            .clearMembershipAtDeletion()
+                            .build();
+                    files.markDatabaseDamaged(groupId);
+                    files.writeRecord(groupId, record);
+                    ReplicaLog log = createLog(record);
+                    log.installSnapshot(Memberships.createFirstSnapshot(List.of(self), 0));
+                    openReplica(groupId, record, log, false);
+                    return getReplica(groupId, RpcStatus.INTERNAL).forceRecovery(step, true);
+                }))
+                .thenCompose(recovery -> recovery.thenApply(_ -> true));
+    }
+
+    private long drawReplicaId() {
+        return random.nextLong(1L << 32, Long.MAX_VALUE);
     }
 
     /** Makes the quarantined replica {@code name} a stored one again, which starts under the restart rule. */

@@ -3,6 +3,7 @@ package com.worthwise.consensus.recovery;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.worthwise.consensus.message.Member;
+import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.message.ReplicaSummary;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -17,7 +18,9 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -42,19 +45,35 @@ public final class GroupRecovery {
                 .thenCompose(directory -> {
                     Set<String> addresses = new TreeSet<>(directory.logAddresses());
                     addresses.add(host.environment.getAddress());
-                    return ClusterStatusQuery.queryGroups(
-                                    new ReplicaLister(host), addresses, Set.of(), directory.indexMemberships())
+                    Map<Long, MembershipRecord> memberships = new TreeMap<>(directory.indexMemberships());
+                    memberships.put(ReplicaContext.CONTROLLER_GROUP_ID, MembershipRecord.getDefaultInstance());
+                    return ClusterStatusQuery.queryGroups(new ReplicaLister(host), addresses, Set.of(), memberships)
                             .thenCompose(groups -> groups.stream()
                                     .filter(group -> group.groupId() == groupId)
                                     .findFirst()
-                                    .map(group -> new GroupRecovery(host, group)
-                                            .forceRecovery(groups, directory.recoveredDescriptions()))
+                                    .map(group -> groupId == ReplicaContext.CONTROLLER_GROUP_ID
+                                                    && group.findBestReplica().isEmpty()
+                                            ? new GroupRecovery(host, group).foundController(groups)
+                                            : new GroupRecovery(host, group)
+                                                    .forceRecovery(groups, directory.recoveredDescriptions()))
                                     .orElseGet(() -> rejectRecovery(
                                             groupId,
                                             directory.replacedPartitionIds().contains(groupId)
                                                     ? "the partition has already been replaced"
                                                     : "no reachable node knows the group")));
                 });
+    }
+
+    /** Starts an empty controller on this node. That loses the API keys and limits, so no declaration of a lost node does it. */
+    private CompletableFuture<PartitionReplacement> foundController(List<GroupSummary> allGroups) {
+        RecoveryStep step = createForceStep(List.of(), List.of())
+                .setGroupId(group.groupId())
+                .build();
+        return host.recoveryAuthority
+                .startTimeline(host.environment.getAddress())
+                .thenCompose(_ -> host.controllerFounder.apply(step))
+                .thenCompose(_ -> host.recoveryAuthority.publishEmptyController(listSurvivingPartitions(allGroups)))
+                .thenApply(_ -> PartitionReplacement.newBuilder().setEmpty(true).build());
     }
 
     /**
@@ -78,7 +97,12 @@ public final class GroupRecovery {
         }
         ReplicaSummary best = group.findBestReplica().orElse(null);
         if (best == null) {
-            return rejectRecovery(groupId, "no reachable replica has a complete state");
+            return rejectRecovery(
+                    groupId,
+                    "no reachable replica has a complete state"
+                            + (groupId == ReplicaContext.CONTROLLER_GROUP_ID
+                                    ? " (`recover --controller` starts an empty one)"
+                                    : ""));
         }
         String survivorAddress = best.getReplica().getAddress();
         RecoveryStep.Builder step = createForceStep(allGroups, recoveredDescriptions);

@@ -1,14 +1,18 @@
 package com.worthwise.consensus.replica;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.message.RecoveryStep;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.disk.ScrubPass;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.BatchScale;
 import com.worthwise.transfer.FileTransfers;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -43,6 +47,10 @@ public final class HostContext {
     public final Throttle scrubThrottle;
     public volatile BooleanSupplier impairmentSource = () -> false;
     public volatile SoleVoterGuard soleVoterGuard = () -> "";
+
+    /** Replaces this node's replica of the controller, if any, by an empty one, and runs a forced recovery there. */
+    public volatile Function<RecoveryStep, CompletableFuture<?>> controllerFounder =
+            _ -> CompletableFuture.failedFuture(new RpcException(RpcStatus.UNAVAILABLE, "the node is starting"));
 
     public HostContext(
             NodeEnvironment environment,

@@ -38,6 +38,11 @@ public interface RecoveryAuthority {
                 RpcStatus.REJECTED, "no reachable replica has a complete state: group=" + partitionId));
     }
 
+    /** Tells the reachable nodes of the controller that this node has founded, and gives it a directory of {@code survivors}. */
+    default CompletableFuture<?> publishEmptyController(List<PartitionLocation> survivors) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Allocates the ID under which a replica of {@code partitionId} continues. */
     default CompletableFuture<PartitionReplacement> startReplacement(long partitionId) {
         return CompletableFuture.completedFuture(PartitionReplacement.newBuilder()

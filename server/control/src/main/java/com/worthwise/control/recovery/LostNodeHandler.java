@@ -16,6 +16,7 @@ import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,10 +54,11 @@ public final class LostNodeHandler {
             KnownNodes known = cluster.known();
             NodeDescriptor lost = ClusterDiscovery.findNode(known.getNodesList(), request.getNode())
                     .or(() -> ClusterDiscovery.findNode(known.getRemovedNodesList(), request.getNode()))
+                    .or(() -> ClusterDiscovery.findNode(listMembers(cluster.directory()), request.getNode()))
                     .orElseThrow(() -> new RpcException(
                             RpcStatus.REJECTED,
                             "no reachable controller replica knows a node named \"" + request.getNode()
-                                    + "\": the known nodes are "
+                                    + "\". If no voter of the controller has survived, run `recover --controller` first, and give addresses. The known nodes are "
                                     + known.getNodesList().stream()
                                             .map(NodeDescriptor::getName)
                                             .distinct()
@@ -74,6 +76,17 @@ public final class LostNodeHandler {
                     .thenCompose(response -> declareIfRecovered(declaration, response))
                     .thenCompose(response -> addReplacedChildren(response, cluster.directory(), report));
         });
+    }
+
+    /** A controller that has lost its registry knows these nodes only by their addresses. */
+    private static List<NodeDescriptor> listMembers(RecoveryDirectory directory) {
+        return directory.partitionMemberships().stream()
+                .flatMap(membership -> membership.getMembersList().stream())
+                .map(member -> NodeDescriptor.newBuilder()
+                        .setName(member.getAddress())
+                        .setAddress(member.getAddress())
+                        .build())
+                .toList();
     }
 
     /** Starts a new report if the address has joined again since it was declared lost. */

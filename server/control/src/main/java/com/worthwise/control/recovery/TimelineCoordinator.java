@@ -8,7 +8,9 @@ import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.RandomIds;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.Timelines;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.AdoptNodeRequest;
+import com.worthwise.protocol.message.BackupReport;
 import com.worthwise.protocol.message.JoinTimelineRequest;
 import com.worthwise.protocol.message.LocatePartitionRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
@@ -153,20 +155,43 @@ public final class TimelineCoordinator implements RecoveryAuthority {
     @Override
     public CompletableFuture<PartitionReplacement> replaceLostPartition(
             long partitionId, List<PartitionLocation> survivors) {
-        ReplacePartitionRequest.Builder request = ReplacePartitionRequest.newBuilder()
-                .setPartitionId(partitionId)
-                .setSource(
-                        context.timeline().hasBackup()
-                                ? ReplacePartitionRequest.Source.BACKUP
-                                : ReplacePartitionRequest.Source.NOTHING)
-                .addAllSurvivingPartitions(survivors);
-        return context.peerDiscovery()
-                .queryNodes()
+        ReplacePartitionRequest.Builder request =
+                ReplacePartitionRequest.newBuilder().setPartitionId(partitionId).addAllSurvivingPartitions(survivors);
+        return selectSource()
+                .thenAccept(request::setSource)
+                .thenCompose(_ -> context.peerDiscovery().queryNodes())
                 .thenApply(this::requireNoForeignLogNode)
                 .thenCompose(peers -> callController(
                         ControlMethods.REPLACE_PARTITION,
                         request.addAllRecoveredPartitions(ClusterDiscovery.listRecoveredPartitions(peers))
                                 .build()));
+    }
+
+    /** This node can lack {@code backup.url} although the other log nodes have it. */
+    private CompletableFuture<ReplacePartitionRequest.Source> selectSource() {
+        if (context.timeline().hasBackup()) {
+            return CompletableFuture.completedFuture(ReplacePartitionRequest.Source.BACKUP);
+        }
+        return callController(BackupMethods.GET_REPORT, Empty.getDefaultInstance())
+                .thenApply(report -> report.getState() == BackupReport.State.DISABLED
+                        ? ReplacePartitionRequest.Source.NOTHING
+                        : ReplacePartitionRequest.Source.BACKUP);
+    }
+
+    @Override
+    public CompletableFuture<?> publishEmptyController(List<PartitionLocation> survivors) {
+        StringList addresses = StringList.newBuilder()
+                .addValues(context.environment().getAddress())
+                .build();
+        return context.peerDiscovery().queryNodes().thenCompose(peers -> {
+            peers.forEach(
+                    peer -> transport.send(peer.getNode().getAddress(), ControlMethods.ANNOUNCE_CONTROLLER, addresses));
+            return callController(
+                    ControlMethods.REBUILD_DIRECTORY,
+                    ReplacePartitionRequest.newBuilder()
+                            .addAllSurvivingPartitions(survivors)
+                            .build());
+        });
     }
 
     @Override

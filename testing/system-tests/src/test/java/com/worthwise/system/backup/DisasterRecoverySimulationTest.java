@@ -347,6 +347,18 @@ class DisasterRecoverySimulationTest {
     }
 
     @Test
+    void recoveryAtANodeWithoutTheSettingFillsALostPartitionFromTheBackup() {
+        ClusterStatus.Shard partition = destroyPartition();
+        source.changeBackupUrl("");
+        source.restartNode(partition.leader());
+        source.changeBackupUrl(URL);
+
+        assertThat(forceRecovery(partition)).isNotEmpty();
+
+        assertThat(source.listRecords("notes")).isEqualTo(expectedRecords);
+    }
+
+    @Test
     void leaderWithoutTheSettingDoesNotGiveUpALostPartition() {
         Map<String, ByteString> objects = Map.copyOf(bucket.getObjects().subMap("data/", "data0"));
         bucket.getObjects().keySet().removeAll(objects.keySet());

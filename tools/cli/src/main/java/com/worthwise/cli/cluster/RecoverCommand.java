@@ -205,7 +205,7 @@ public final class RecoverCommand extends PrintingCommand {
         printResult(
                 result,
                 () -> (groupId == CONTROLLER_GROUP_ID
-                                ? "The reachable replica with the best log is now the only voter of the controller, on a new timeline."
+                                ? describeController(replacement)
                                 : describeReplacement(replacement))
                         + " When status is healthy, run: worthwise verify");
     }
@@ -237,6 +237,13 @@ public final class RecoverCommand extends PrintingCommand {
                 replacement.getEmpty(),
                 "restore_operation_id",
                 replacement.getRestoreOperationId());
+    }
+
+    private static String describeController(PartitionReplacement replacement) {
+        return replacement.getEmpty()
+                ? "The controller had no replica left, and ITS API KEYS AND LIMITS ARE LOST. An empty one runs on a new timeline."
+                        + " Declare each lost address among the log replicas in status, and force each partition that then has no leader."
+                : "The reachable replica with the best log is now the only voter of the controller, on a new timeline.";
     }
 
     private static String describeReplacement(PartitionReplacement replacement) {
