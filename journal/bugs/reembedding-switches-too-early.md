@@ -11,6 +11,8 @@ the operation succeeded, and every text search got 503.
 embedded that. The lag still decides about the later edits. Within 2 s before each switch, every running gateway embeds a query and compares the reference vector.
 
 Reading that code showed a third way: after two minutes a partition switched however many chunks the new model had rejected. It now waits above 1% and 10 chunks, and names the count.
+The first version subtracted the old model's rejections. A new tester (a model) then lost 40 of 160 searchable pages, because the old model had rejected 40 others. So nothing is subtracted,
+and a partition of which both models reject the same 2% waits until those pages or the server are corrected.
 
 **Tests.** `ReembeddingSimulationTest.switchesNoPartitionWithoutItsVectorsAfterARestartOrSplit` and `switchesNoPartitionToAServerThatCannotServeIt`.
 

@@ -281,9 +281,9 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public void addToStatus(StoreReplicaStatus.Builder status) {
-        status.setRejectedCount(retryQueue.sumRejectedCounts());
         if (replica.getShard().getBackfill()) {
-            status.setEmbeddedVersion(Math.min(
+            status.setRejectedCount(retryQueue.sumRejectedCounts())
+                    .setEmbeddedVersion(Math.min(
                             status.getAppliedVersion(),
                             pendingSet.findOldestAge().version() - 1))
                     .setLoadingIndexes(!indexes.areLargeWorkspacesLoaded());

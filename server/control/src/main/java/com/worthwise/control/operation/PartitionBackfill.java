@@ -44,11 +44,6 @@ record PartitionBackfill(ReembeddingChecks checks, PartitionDescriptor partition
                 .sum();
     }
 
-    /** Returns the chunks that the new embedder has rejected, less those that the current one has. */
-    long countNewlyRejectedChunks() {
-        return countRejectedChunks() - sumCurrentShards(partition.getRange(), StoreReplicaStatus::getRejectedCount);
-    }
-
     /** Returns the highest version that a current or backfill replica has applied. */
     long findAppliedVersion() {
         return Stream.concat(

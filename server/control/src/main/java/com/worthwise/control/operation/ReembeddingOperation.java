@@ -201,11 +201,10 @@ final class ReembeddingOperation extends Operation {
             return "retrying " + rejectedCount + " chunks of partition " + partition.getPartitionId()
                     + " that the embedder has rejected";
         }
-        if (backfill.countNewlyRejectedChunks()
-                > Math.max(MAX_REJECTED_COUNT, MAX_REJECTED_SHARE * (double) backfill.countChunks())) {
+        if (rejectedCount > Math.max(MAX_REJECTED_COUNT, MAX_REJECTED_SHARE * (double) backfill.countChunks())) {
             return "the embedder rejects " + rejectedCount + " of the " + backfill.countChunks()
                     + " chunks of partition " + partition.getPartitionId()
-                    + ": correct its server, or cancel the reembedding";
+                    + ": correct its server or those pages, or cancel the reembedding";
         }
         // A restore selects the embedder of empty partitions, and deletes no vectors.
         if (getRequest().getRangesCount() == 0 && !(modelComparable && readiness.pollReadiness())) {

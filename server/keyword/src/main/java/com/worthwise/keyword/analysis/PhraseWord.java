@@ -120,7 +120,8 @@ record PhraseWord(String letters, boolean point, String sign, boolean pointIsSig
                 default -> folded.appendCodePoint(lowerCase);
             }
         }
-        return folded.toString();
+        // The full lower case of İ is i with a combining dot.
+        return folded.toString().replace("i\u0307", "i");
     }
 
     private static String getSign(String text, int offset) {

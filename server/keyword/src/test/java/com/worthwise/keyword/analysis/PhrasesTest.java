@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
+import com.worthwise.simulator.KnownFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PhrasesTest {
     private static final ByteString KEY = createKey("page");
@@ -53,6 +55,7 @@ class PhrasesTest {
             final profit       | ﬁnal proﬁt           | true
             große Straße       | GROSSE STRASSE       | true
             ısparta            | ISPARTA              | true
+            i\u0307stanbul ofisi | İstanbul ofisi     | true
             ガイド             | 新人向け ｶﾞｲﾄﾞ を読む | true
             ｶｲﾄ                | ｶﾞｲﾄﾞ                | false
             1\uFE0F\u20E3 Go   | 1\uFE0F\u20E3 Go on  | true
@@ -172,6 +175,17 @@ class PhrasesTest {
     }
 
     /** A missing term would hide a match, because only the chunks with all required terms are checked. */
+    @Test
+    @ExpectedToFail(
+            value = "The stored terms lack the case foldings to several letters",
+            withExceptions = KnownFailure.class)
+    void matchesAnIotaSubscriptInUpperCase() {
+        boolean matches = new Phrases(List.of("ᾄδω".toUpperCase(Locale.ROOT)))
+                .matchesChunk(KEY, "", ByteString.copyFromUtf8("ᾄδω"));
+
+        KnownFailure.runAssertion(() -> assertThat(matches).isTrue());
+    }
+
     @Test
     void textWithAPhraseHasItsRequiredTerms() {
         String[] parts =

@@ -400,7 +400,16 @@ class ReembeddingSimulationTest {
                     request.headers(),
                     (fault.equals("wrong") ? body.replace("ferries cross", "rivers feed") : body).getBytes(UTF_8)));
         });
+        // The previous model rejects as many other chunks.
+        SimulatedNode previousServer = test.cluster.getEmbedderNode();
+        HttpHandler previousModel = new FakeEmbedderHandler(
+                previousServer.getTimer(), previousServer, previousServer.createRandom(), test.cluster.getDimensions());
+        previousServer.setHttpHandler(request -> new String(request.body(), UTF_8).contains("^")
+                ? CompletableFuture.completedFuture(HttpResponse.ofJson(400, new byte[0]))
+                : previousModel.handleRequest(request));
         for (int index = 0; index < 20; index++) {
+            test.operator.sendRequest(
+                    "PUT", "/v1/workspaces/other/documents/old-" + index, Map.of("text", "^ page " + index));
             test.operator.sendRequest(
                     "PUT", "/v1/workspaces/other/documents/" + index, Map.of("text", "~ page " + index));
         }
