@@ -10,4 +10,4 @@
 
 **Test:** `RestoreGuardsSimulationTest.resumedTakeOverDoesNotStopALaterOwner`.
 
-**Cost:** After a forced recovery of the former cluster during the check, the command must be repeated. A standby that is killed before its first read of the bucket has stored no timeline.
+**Cost:** After a forced recovery of the former cluster during the check, the command must be repeated. So must it if the operation is interrupted before it has stored the timeline. A first version let that case continue, and the tester's script hit it.

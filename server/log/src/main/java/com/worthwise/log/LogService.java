@@ -12,6 +12,7 @@ import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.log.copy.CopyReader;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.SurvivingPartitions;
+import com.worthwise.log.query.MemberComparison;
 import com.worthwise.log.repair.MemberCopies;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
@@ -228,6 +229,10 @@ public final class LogService implements RoleService {
         register(
                 LogMethods.SCAN_DOCUMENTS,
                 request -> getReads(request.getPartitionId()).scanDocuments(request));
+        register(
+                LogMethods.VERIFY_PARTITION,
+                request -> MemberComparison.compareMembers(
+                        environment.getTransport(), environment.getBackgroundExecutor(), request));
         register(
                 LogMethods.POLL_CHANGES,
                 request -> FeedPoll.startPoll(environment.getClock(), request, this::getReads));

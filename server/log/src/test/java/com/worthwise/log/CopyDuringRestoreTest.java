@@ -7,21 +7,29 @@ import com.worthwise.log.copy.BackupSnapshot;
 import com.worthwise.log.copy.CopyPlan;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
+import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.query.MemberComparison;
 import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.LogTables;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.RestoreStep;
+import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.protocol.message.VerifyPartitionRequest;
+import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.runtime.disk.WriteBatch;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -64,6 +72,45 @@ class CopyDuringRestoreTest {
 
         assertThat(listContent(leader)).isNotEmpty().containsExactlyElementsOf(listContent(source));
         assertThat(listContent(follower)).containsExactlyElementsOf(listContent(source));
+    }
+
+    @Test
+    void comparisonOfMembersIgnoresOnlyLaterChanges() {
+        List<TestReplica> members = List.of(createReplica(), createReplica());
+        for (TestReplica member : members) {
+            for (String id : List.of("lost", "outdated", "edited", "outdated")) {
+                member.write(Operations.createPut(Operations.createKey(0, id), "text " + member.getAppliedVersion()));
+            }
+            member.write(Operations.createPut(Operations.createKey(1, "deleted"), "text"));
+        }
+        VerifyPartitionRequest request = VerifyPartitionRequest.newBuilder()
+                .setMinVersion(members.getFirst().getAppliedVersion())
+                .addAllMemberAddresses(List.of("damaged:1", "ahead:1"))
+                .build();
+        members.getLast().write(Operations.createPut(Operations.createKey(0, "edited"), "later"));
+        members.getLast().write(Operations.createPut(Operations.createKey(0, "created"), "later"));
+        members.getLast().write(Operations.createWorkspaceDeletion(1));
+        WriteBatch damage = new WriteBatch();
+        damage.delete(LogTables.ROWS, Operations.createKey(0, "lost").toByteArray());
+        ByteString outdatedKey = Operations.createKey(0, "outdated");
+        DocumentRow row = members.getFirst().read(reader -> reader.readDocument(outdatedKey));
+        damage.put(
+                LogTables.ROWS,
+                outdatedKey.toByteArray(),
+                LogTables.encodeDocument(row.toBuilder().setVersion(2).build()));
+        members.getFirst().database.write(damage);
+
+        VerifyReplicaResponse response = MemberComparison.comparePages(
+                request,
+                members.stream()
+                        .map(member -> ScanDocumentsResponse.newBuilder()
+                                .addAllChanges(member.scan(KeyRanges.ALL_KEYS, 1 << 20))
+                                .build())
+                        .toList());
+
+        assertThat(response.getCounts().getMissingCount()).isOne();
+        assertThat(response.getCounts().getMismatchedCount()).isOne();
+        assertThat(response.getExamplesList()).hasSize(2).allMatch(example -> example.contains("damaged:1"));
     }
 
     private static TestReplica createReplica() {

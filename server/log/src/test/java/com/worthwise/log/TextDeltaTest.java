@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.copy.BackupDocuments;
+import com.worthwise.log.copy.BackupSnapshot;
 import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.query.PartitionQueries;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.log.write.WritePreparer;
 import com.worthwise.protocol.KeyRanges;
@@ -47,6 +50,27 @@ final class TextDeltaTest {
         assertThat(readText()).isEqualTo("second " + BASE);
         replica.write(List.of(second, Operations.createPatch(KEY, "title"), first));
         assertThat(readText()).isEqualTo(BASE + " first");
+    }
+
+    @Test
+    void backupLacksTheTextThatADeltaHasReplaced() {
+        replica.write(Operations.createPut(KEY, BASE + " secret"));
+        replica.write(encodePut(BASE + " public"));
+        assertThat(Operations.decodeText(replica.state.readStoredText(KEY).page()))
+                .contains("secret");
+
+        try (BackupSnapshot snapshot =
+                BackupSnapshot.openSnapshot(replica.database, null, 1).orElseThrow()) {
+            CopyBatch.Document document = LogTables.parseMessage(
+                            CopyBatch.parser(), snapshot.readBlock().getRows())
+                    .getDocuments(0);
+
+            assertThat(Operations.decodeText(document.getPageText())).doesNotContain("secret");
+            assertThat(Operations.decodeText(BackupDocuments.createRestoreOperation(document, KEY)
+                            .getPut()
+                            .getPageText()))
+                    .isEqualTo(BASE + " public");
+        }
     }
 
     @Test

@@ -34,6 +34,8 @@ import com.worthwise.protocol.message.ReportBacklogsResponse;
 import com.worthwise.protocol.message.ResolveOverlapRequest;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
+import com.worthwise.protocol.message.VerifyPartitionRequest;
+import com.worthwise.protocol.message.VerifyReplicaResponse;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
@@ -130,6 +132,10 @@ public final class LogMethods {
     /** The leader. */
     public static final RpcMethod<ResolveOverlapRequest, PartitionDescriptor> RESOLVE_OVERLAP =
             new RpcMethod<>(248, "resolve_overlap", ResolveOverlapRequest.parser(), PartitionDescriptor.parser());
+
+    /** Any log node, from cluster version 5 on. */
+    public static final RpcMethod<VerifyPartitionRequest, VerifyReplicaResponse> VERIFY_PARTITION =
+            new RpcMethod<>(239, "verify_partition", VerifyPartitionRequest.parser(), VerifyReplicaResponse.parser());
 
     private LogMethods() {}
 }

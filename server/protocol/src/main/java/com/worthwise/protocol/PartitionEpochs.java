@@ -22,6 +22,12 @@ public final class PartitionEpochs {
         return getRecoveryCount(epoch) > getRecoveryCount(otherEpoch);
     }
 
+    /** Returns the lowest epoch from {@code epoch} on whose next forced recovery continues above {@code version}. */
+    public static long coverVersion(long epoch, long version) {
+        long missingCount = version / VERSION_COUNT_PER_FORCED_RECOVERY - getRecoveryCount(epoch);
+        return epoch + Math.max(0, missingCount) * FORCED_RECOVERY_INCREMENT;
+    }
+
     /** Returns the version after which a partition with {@code recoveryCount} continues, unless it has passed that. */
     public static long getBaseVersion(long recoveryCount) {
         return Math.min(recoveryCount, MAX_ALIGNED_RECOVERY_COUNT) * VERSION_COUNT_PER_FORCED_RECOVERY;

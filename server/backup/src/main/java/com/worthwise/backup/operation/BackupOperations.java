@@ -154,10 +154,11 @@ public final class BackupOperations {
             key.setOperationId(status.getOperationId());
         }
         // A resent request can be that of a restore that has ended under an earlier leader.
-        StoredRestore restore = new StoredRestore(new RestoreCluster(context, tasks, status), record);
+        StoredRestore restore = new StoredRestore(new RestoreCluster(context, tasks, status), record, stored);
         CompletableFuture<OperationStatus> saved =
                 stored ? CompletableFuture.completedFuture(record.getStatus()) : restore.saveStatus(record.getStatus());
-        RunningOperation operation = new RunningOperation(status, saved, restore);
+        RunningOperation operation =
+                new RunningOperation(status, saved.thenCompose(_ -> restore.waitUntilResumable()), restore);
         trackOperation(
                 key.build(),
                 operation,

@@ -23,6 +23,9 @@ import java.util.function.LongFunction;
  * under it.
  */
 final class BackupTakeOver {
+    /** The former timeline of an operation that was interrupted before it had stored one. */
+    static final long UNKNOWN_TIMELINE_ID = -1;
+
     private static final Duration TIMELINE_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
@@ -113,7 +116,8 @@ final class BackupTakeOver {
     private void requireFormerCluster(WitnessRecord witness, BackupManifest newest) {
         Timeline owner = getOwner(witness, newest);
         if (owner.getTimelineId() != formerTimelineId && !isOwnClaim(witness)) {
-            throw Tasks.createRejection("timeline " + Timelines.formatId(owner) + " has become the owner of "
+            throw Tasks.createRejection("timeline " + Timelines.formatId(owner)
+                    + (formerTimelineId == UNKNOWN_TIMELINE_ID ? " can have" : " has") + " become the owner of "
                     + bucket.url() + " since this restore was started. To stop that cluster too, repeat the command");
         }
     }

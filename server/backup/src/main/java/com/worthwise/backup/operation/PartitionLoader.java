@@ -27,6 +27,8 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
     /** More versions than a partition can have assigned after its newest restore point. */
     static final long SKIPPED_VERSION_COUNT = 1L << 36;
 
+    private static final int RAISED_EPOCH_CLUSTER_VERSION = 5;
+
     /** Reads every object that a load needs, and fails with the names of those that are missing or damaged. */
     CompletableFuture<?> checkObjects(boolean skipsVectors) {
         BackupManifest.Builder needed = point.toBuilder().clearPartitions().addAllPartitions(listChains());
@@ -76,6 +78,12 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
                     range,
                     createStep()
                             .setFinishVersion(Math.max(minVersion, highestKnownVersion + SKIPPED_VERSION_COUNT))
+                            .setOverwrite(cluster.context()
+                                    .getNode()
+                                    .environment()
+                                    .getDisk()
+                                    .getClusterVersion()
+                                    .isActive(RAISED_EPOCH_CLUSTER_VERSION))
                             .addAllFences(listFences()));
         });
     }

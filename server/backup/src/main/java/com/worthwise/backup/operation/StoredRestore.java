@@ -16,19 +16,23 @@ import org.jspecify.annotations.Nullable;
 /** Runs one restore from its record in the controller, and keeps that record current. */
 final class StoredRestore {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(1);
     private static final String CANCELLED_DETAIL = "the restore was cancelled";
 
     private final RestoreCluster cluster;
     private final RestoreRecord.Builder record;
+    private final boolean resumed;
     /** The scope of the restore's own steps. The record is still saved after its cancellation. */
     private final Tasks steps;
-    /** Completes once a workspace has its fence, or the restore has ended. */
-    private final CompletableFuture<Boolean> fenced = new CompletableFuture<>();
+    /** Completes once the controller has the checkpoint, or the restore has ended. */
+    private final CompletableFuture<Boolean> checkpointStored = new CompletableFuture<>();
 
     private @Nullable WorkspaceRestore workspaceRestore;
     private boolean stopped;
 
-    StoredRestore(RestoreCluster cluster, RestoreRecord record) {
+    /** {@code resumed} is true if an earlier leader has started the restore. */
+    StoredRestore(RestoreCluster cluster, RestoreRecord record, boolean resumed) {
+        this.resumed = resumed;
         this.cluster = cluster;
         this.record = record.toBuilder();
         steps = cluster.tasks().createScope();
@@ -40,6 +44,13 @@ final class StoredRestore {
         return cluster.retryStep(this::saveRecord);
     }
 
+    /** A take-over can be resumed only with its checkpoint, so its start is acknowledged with that, unless the bucket is slow. */
+    CompletableFuture<?> waitUntilResumable() {
+        return record.getRequest().getTakeOver()
+                ? CompletableFuture.anyOf(checkpointStored, cluster.tasks().waitFor(MAX_CHECKPOINT_WAIT))
+                : CompletableFuture.completedFuture(true);
+    }
+
     /**
      * Stops the restore of a workspace, and completes with true, unless it can have changed the workspace. The result is then
      * false, once a cancellation can find its fence.
@@ -49,7 +60,7 @@ final class StoredRestore {
             return CompletableFuture.completedFuture(false);
         }
         if (workspaceRestore != null && workspaceRestore.hasRequestedFence()) {
-            return fenced.thenApply(_ -> false);
+            return checkpointStored.thenApply(_ -> false);
         }
         stopped = true;
         steps.cancel();
@@ -73,7 +84,7 @@ final class StoredRestore {
         Tasks tasks = cluster.tasks();
         CompletableFuture<String> outcome = steps.<String>runStep(() -> startRestore(
                         new RestoreCluster(cluster.context(), steps, cluster.status()), bucketOpener, restoreStopper))
-                .whenComplete((_, _) -> fenced.complete(true))
+                .whenComplete((_, _) -> checkpointStored.complete(true))
                 .exceptionally(failure -> {
                     throw stopped ? Tasks.createRejection(CANCELLED_DETAIL) : RpcException.fromFailure(failure);
                 });
@@ -108,7 +119,13 @@ final class StoredRestore {
                             scoped,
                             bucket,
                             request,
-                            new BackupTakeOver(scoped, bucket, record.getCheckpoint(), this::recordCheckpoint))
+                            new BackupTakeOver(
+                                    scoped,
+                                    bucket,
+                                    resumed && record.getCheckpoint() == 0
+                                            ? BackupTakeOver.UNKNOWN_TIMELINE_ID
+                                            : record.getCheckpoint(),
+                                    this::recordCheckpoint))
                     .restoreCluster();
         }
         if (record.getCheckpoint() == 0) {
@@ -116,17 +133,17 @@ final class StoredRestore {
             return workspaceRestore.restoreWorkspace();
         }
         // Without the overwrite, it continues only while the workspace has a fence.
-        BackupOperationRequest.Restore resumed = request.toBuilder()
+        BackupOperationRequest.Restore pinned = request.toBuilder()
                 .setTimeMillis(record.getCheckpoint())
                 .setOverwrite(false)
                 .build();
-        return new WorkspaceRestore(scoped, bucket, resumed, this::recordCheckpoint).resumeFencedRestore();
+        return new WorkspaceRestore(scoped, bucket, pinned, this::recordCheckpoint).resumeFencedRestore();
     }
 
     private CompletableFuture<?> recordCheckpoint(long checkpoint) {
         record.setCheckpoint(checkpoint);
-        fenced.complete(true);
         return cluster.retryStep(this::saveRecord).thenAccept(stored -> {
+            checkpointStored.complete(true);
             if (stored.getState() != OperationStatus.State.RUNNING) {
                 throw Tasks.createRejection("the restore has ended: " + stored.getDetail());
             }

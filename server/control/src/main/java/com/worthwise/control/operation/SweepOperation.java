@@ -200,9 +200,12 @@ abstract class SweepOperation extends Operation {
     private void advanceCursor(SweepProgress.Cursor cursor, Visit visit) {
         SweepProgress.Builder progress = getProgress();
         recordCounts(visit.counts());
-        visit.findings().stream()
-                .limit(Math.max(0, MAX_FINDINGS - progress.getFindingsCount()))
-                .forEach(progress::addFindings);
+        // A log replica that differs makes intact stores differ too, and its findings sort before theirs.
+        List<String> findings = Stream.concat(progress.getFindingsList().stream(), visit.findings().stream())
+                .sorted()
+                .limit(MAX_FINDINGS)
+                .toList();
+        progress.clearFindings().addAllFindings(findings);
         int index = progress.getCursorsList().indexOf(cursor);
         KeyRange remaining = cursor.getRemainingRange();
         if (visit.endKey().equals(remaining.getEndKey())) {

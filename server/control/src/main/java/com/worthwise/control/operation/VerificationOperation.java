@@ -8,29 +8,43 @@ import com.worthwise.control.partition.ClusterObserver;
 import com.worthwise.control.partition.TrackedPartition;
 import com.worthwise.control.state.VerificationRecords;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.VerificationCounts;
+import com.worthwise.protocol.message.VerifyPartitionRequest;
 import com.worthwise.protocol.message.VerifyReplicaRequest;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Has every store replica compare its rows with the log. A replica that cannot be reached is never skipped: the cursor
  * waits until it is back or replaced, and the operation fails after the stall timeout.
+ *
+ * <p>The cursors of the metadata store also compare the log's replicas with each other. Three log nodes cannot replace a member
+ * that is down, so the result only names it.
  */
 final class VerificationOperation extends SweepOperation {
     private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
+    private static final int LOG_COMPARISON_CLUSTER_VERSION = 5;
+
+    private final Set<String> skippedNodeNames = new TreeSet<>();
 
     /** For each partition, a version that it had after the operation began. */
     private final Map<Long, Long> minVersions = new HashMap<>();
@@ -51,10 +65,16 @@ final class VerificationOperation extends SweepOperation {
                 .thenCompose(minVersion -> compareRows(shard, shard.getReplicas(0), range, minVersion)
                         .thenCompose(first -> {
                             KeyRange compared = KeyRanges.createRange(range.getStartKey(), first.endKey());
-                            return Futures.collectResults(shard.getReplicasList().stream()
-                                            .skip(1)
-                                            .map(replica -> compareAllRows(shard, replica, compared, minVersion))
-                                            .toList())
+                            List<CompletableFuture<Visit>> visits = new ArrayList<>();
+                            shard.getReplicasList().stream()
+                                    .skip(1)
+                                    .forEach(replica -> visits.add(compareAllRows(
+                                            compared, rest -> compareRows(shard, replica, rest, minVersion))));
+                            if (shard.getStore() == Role.METADATA
+                                    && context.isClusterVersionActive(LOG_COMPARISON_CLUSTER_VERSION)) {
+                                visits.add(compareLogReplicas(compared, minVersion));
+                            }
+                            return Futures.collectResults(visits)
                                     .thenApply(others ->
                                             others.stream().reduce(first, VerificationOperation::mergeVisits));
                         }));
@@ -88,6 +108,10 @@ final class VerificationOperation extends SweepOperation {
                 OperationStatus.State.SUCCEEDED,
                 differenceCount == 0
                         ? "every store replica agrees with the log"
+                                + (skippedNodeNames.isEmpty()
+                                        ? ""
+                                        : ". The log replicas of nodes that were down were not compared: "
+                                                + String.join(", ", skippedNodeNames))
                         : differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
                                 + String.join("; ", getProgress().getFindingsList()));
     }
@@ -107,19 +131,49 @@ final class VerificationOperation extends SweepOperation {
         });
     }
 
-    private CompletableFuture<Visit> compareAllRows(
-            ShardDescriptor shard, Replica replica, KeyRange range, long minVersion) {
-        return compareRows(shard, replica, range, minVersion)
+    /** {@code comparison} visits a part of its range, from the start. */
+    private static CompletableFuture<Visit> compareAllRows(
+            KeyRange range, Function<KeyRange, CompletableFuture<Visit>> comparison) {
+        return comparison
+                .apply(range)
                 .thenCompose(visit -> visit.endKey().equals(range.getEndKey())
                         ? CompletableFuture.completedFuture(visit)
                         : compareAllRows(
-                                        shard,
-                                        replica,
                                         range.toBuilder()
                                                 .setStartKey(visit.endKey())
                                                 .build(),
-                                        minVersion)
+                                        comparison)
                                 .thenApply(rest -> mergeVisits(visit, rest)));
+    }
+
+    private CompletableFuture<Visit> compareLogReplicas(KeyRange range, long minVersion) {
+        TrackedPartition partition = cluster.partitions().getPartition(range.getStartKey());
+        String leaderAddress = partition.getLeaderAddress();
+        VerifyPartitionRequest.Builder request = VerifyPartitionRequest.newBuilder()
+                .setPartitionId(partition.partitionId)
+                .setMinVersion(minVersion);
+        for (PartitionReplicaStatus.Member member : partition.group.getStatus().getMembersList()) {
+            String address = member.getReplica().getAddress();
+            if (!cluster.registry().getHealth(address).isUp()) {
+                skippedNodeNames.add(cluster.registry().getName(address));
+            } else if (!member.getLearner()) {
+                request.addMemberAddresses(address);
+            }
+        }
+        return compareAllRows(
+                range,
+                rest -> cluster.callWhileUp(
+                                leaderAddress,
+                                LogMethods.VERIFY_PARTITION,
+                                request.setRange(rest).build(),
+                                COMPARISON_TIMEOUT)
+                        .thenApply(response -> new Visit(
+                                response.hasNextKey()
+                                        ? ByteString.copyFrom(
+                                                response.getNextKey().toByteArray())
+                                        : rest.getEndKey(),
+                                response.getCounts(),
+                                response.getExamplesList())));
     }
 
     private CompletableFuture<Visit> compareRows(

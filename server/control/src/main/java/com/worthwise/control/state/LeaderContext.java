@@ -75,6 +75,10 @@ public final class LeaderContext {
         return changed;
     }
 
+    public boolean isClusterVersionActive(int version) {
+        return environment.getDisk().getClusterVersion().isActive(version);
+    }
+
     public String getAddress() {
         return environment.getAddress();
     }

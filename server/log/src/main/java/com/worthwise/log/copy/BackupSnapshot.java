@@ -1,11 +1,13 @@
 package com.worthwise.log.copy;
 
+import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
 import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
+import com.worthwise.log.rows.StoredText;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.backup.BackupReplica;
@@ -117,21 +119,29 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
                         .setCompleteVersion(startVersion)
                         .setThroughVersion(endVersion)
                         .build());
-        for (CopyBatch.Document document : batch.getDocumentsList()) {
+        CopyBatch.Builder rows = batch.toBuilder().clearPartition().clearSourcePosition();
+        for (int index = 0; index < batch.getDocumentsCount(); index++) {
+            CopyBatch.Document document = batch.getDocuments(index);
             if (document.getIncomplete()
                     && !new PartitionReader(snapshot)
                             .isTextLost(document.getRow().getTextVersion())) {
                 throw new DamagedTextException(document.getKey());
             }
+            if (document.getRow().hasDelta() && document.hasPageText()) {
+                // Until the next erasure, the base page still has the text that the delta has replaced.
+                rows.setDocuments(
+                        index,
+                        CopyReader.createDocument(
+                                document.getKey(),
+                                document.getRow(),
+                                BaseTextEraser.eraseUnusedText(document.getRow(), StoredText.fromCopy(document)),
+                                document.getIncomplete()));
+            }
         }
         DataBlock block = DataBlock.newBuilder()
                 .setAfterVersion(afterVersion)
                 .setThroughVersion(batch.getThroughVersion())
-                .setRows(batch.toBuilder()
-                        .clearPartition()
-                        .clearSourcePosition()
-                        .build()
-                        .toByteString())
+                .setRows(rows.build().toByteString())
                 .build();
         afterVersion = batch.getThroughVersion();
         return block;

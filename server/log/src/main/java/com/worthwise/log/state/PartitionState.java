@@ -265,14 +265,23 @@ public final class PartitionState {
         }
         boolean loadEnded = applied.position().getRestore().getLoading()
                 && !position.getRestore().getLoading();
+        PartitionDescriptor partition = applied.partition();
         if (loadEnded) {
             LogTables.invalidateStoredVersions(batch);
+        }
+        if (loadEnded && command.getRestore().getOverwrite()) {
+            // The versions of a replacement start from the epoch, which is all that the controller keeps of a lost
+            // partition.
+            partition = partition.toBuilder()
+                    .setEpoch(PartitionEpochs.coverVersion(partition.getEpoch(), position.getAppliedVersion()))
+                    .build();
+            batch.put(LogTables.CONTROL, LogTables.PARTITION_KEY, partition.toByteArray());
         }
         writeBatch(database, batch, position);
         if (loadEnded) {
             versionMap.resetState(position.getAppliedVersion());
         }
-        publishState(position, applied.partition());
+        publishState(position, partition);
         if (loadEnded) {
             listener.onPurgeQueued();
             largestWorkspaces.reset();

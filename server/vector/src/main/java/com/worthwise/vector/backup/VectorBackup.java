@@ -49,6 +49,8 @@ public final class VectorBackup implements BackupReplica {
     private final VectorJournal journal;
     private boolean hasLoadedVectors;
     private long lastUseMillis;
+    /** True if no restore has loaded vectors since the rebuild of this replica. */
+    private volatile boolean loadedByRebuild;
 
     public VectorBackup(
             ReplicaHandle replica, NodeEnvironment environment, String modelIdentity, VectorBackupContext context) {
@@ -86,11 +88,12 @@ public final class VectorBackup implements BackupReplica {
         return found;
     }
 
-    /** Deletes the vectors that an interrupted restore has left. Call it on the replica's loop. */
+    /** Deletes the vectors that a rebuild or an interrupted restore has left. Call it on the replica's loop. */
     public void eraseIdleVectors() {
-        if (hasLoadedVectors
-                && replica.getAppliedVersion() > 0
-                && environment.getClock().getMonotonicMillis() - lastUseMillis >= LOAD_IDLE_TIMEOUT.toMillis()) {
+        boolean isIdle = replica.getAppliedVersion() > 0
+                && environment.getClock().getMonotonicMillis() - lastUseMillis >= LOAD_IDLE_TIMEOUT.toMillis();
+        boolean isRebuilt = loadedByRebuild && replica.getState() == StoreReplicaStatus.State.SERVING;
+        if (isIdle || isRebuilt) {
             deleteLoadedVectors(KeyRanges.ALL_KEYS);
         }
     }
@@ -98,7 +101,7 @@ public final class VectorBackup implements BackupReplica {
     /** Loads the range's vectors from the cluster's own backup, also again after a restart. Call it on the replica's loop. */
     public CompletableFuture<?> prepareRebuild(boolean logHasChanges) {
         return logHasChanges || hasLoadedVectors
-                ? context.loader.apply(this, replica.getShard())
+                ? context.loader.apply(this, replica.getShard()).thenRun(() -> loadedByRebuild = true)
                 : CompletableFuture.completedFuture(true);
     }
 
@@ -180,6 +183,7 @@ public final class VectorBackup implements BackupReplica {
         return runOnLoop(() -> {
             replica.getDatabase().write(batch);
             hasLoadedVectors = true;
+            loadedByRebuild = false;
             lastUseMillis = environment.getClock().getMonotonicMillis();
         });
     }

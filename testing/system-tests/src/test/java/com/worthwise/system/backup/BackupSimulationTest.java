@@ -12,7 +12,9 @@ import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
+import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.system.operations.DataDirectorySearch;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
 import java.nio.charset.StandardCharsets;
@@ -512,6 +514,27 @@ class BackupSimulationTest {
 
         source.verifyStores();
         assertThat(source.countEmbeddedChunks()).isEqualTo(embeddedCount).isPositive();
+    }
+
+    @Test
+    void compactionErasesTheVectorsThatARebuildHasNotUsed() {
+        BackupCluster source =
+                new BackupCluster(1, "log=1,text=1,metadata=1,vector=1,gateway=1", bucket, "backup.url", URL);
+        source.putPages("notes", 1);
+        source.putDocument("removed", "secret-id", Map.of("text", "a page"));
+        source.flushBackup();
+        source.requireSuccess("DELETE", "/v1/workspaces/removed", null);
+        source.cluster.killNode("vector-1");
+        source.cluster.emptyDisk("vector-1");
+        source.cluster.startNode("vector-1");
+        source.verifyStores();
+
+        source.requireOutcome("succeeded", "compactions", Map.of());
+
+        SimulatedDisk disk = source.cluster.getSimulation().getDisk(SimulatedCluster.getAddress("vector-1"));
+        assertThat(disk.listPaths())
+                .noneMatch(path ->
+                        DataDirectorySearch.decodeContent(disk.readPath(path)).contains("secret-id"));
     }
 
     /** Keeps the restore of a workspace in the phase that writes its documents. */

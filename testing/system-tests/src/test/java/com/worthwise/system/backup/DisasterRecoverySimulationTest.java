@@ -376,6 +376,24 @@ class DisasterRecoverySimulationTest {
         assertThat(source.listRecords("notes")).isEqualTo(expectedRecords);
     }
 
+    @Test
+    void restoredClusterReplacesALostPartitionAboveTheVersionsOfItsBackup() {
+        source.requireRestored(forceRecovery(destroyPartition()));
+        source.putDocument("notes", "page", Map.of("text", "after a forced recovery"));
+        source.flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=5", bucket, "log.initial_partition_count", "1");
+        target.operator.waitUntilStable();
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+        long lostVersion = target.putDocument("notes", "page", Map.of("text", "lost"));
+        target.operator.waitUntilStable();
+
+        forceRecovery(target, destroyPartition(target));
+
+        assertThat(target.putDocument("notes", "page", Map.of("text", "new"))).isGreaterThan(lostVersion);
+    }
+
     private void divideNewestChain(ByteString splitKey) {
         SimulatedNode node = source.cluster.getSimulation().startNode("writer:1", Settings.DEFAULTS);
         Bucket writer = new Bucket(

@@ -243,13 +243,16 @@ class RestoreGuardsSimulationTest {
                 .isEmpty();
     }
 
-    @Test
-    void resumedTakeOverDoesNotStopALaterOwner() {
+    @ParameterizedTest
+    @ValueSource(strings = {"reading the manifest", "checking the objects"})
+    void resumedTakeOverDoesNotStopALaterOwner(String phase) {
         RestoreRequest takeOver = RestoreRequest.ofCluster(URL, startSource().flushBackup(), true);
         BackupCluster standby = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
         standby.dropJobs(BackupJob::hasCheck);
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(3), false));
         String operationId = standby.startOperation("restores", takeOver);
-        standby.waitForOperation(operationId, operation -> operation.detail().equals("checking the objects"));
+        standby.waitForOperation(operationId, operation -> operation.detail().equals(phase));
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
         standby.cluster.killNode("node-1");
         standby.dropJobs(_ -> false);
         BackupCluster successor = new BackupCluster(3, "all=1", bucket, "backup.url", URL);
@@ -261,7 +264,7 @@ class RestoreGuardsSimulationTest {
         assertThat(standby.waitForOperation(operationId, _ -> false)
                         .orElseThrow()
                         .detail())
-                .contains("has become the owner");
+                .contains("become the owner");
         standby.cluster.waitFor(Duration.ofSeconds(30));
         successor.putPages("later", 1);
         successor.flushBackup();

@@ -89,7 +89,10 @@ public abstract class OperationCommand extends ClientCommand {
         }
         return "Checked " + TerminalText.formatCount(result.checkedDocumentCount(), "document") + ": "
                 + result.missingCount() + " missing, " + result.orphanedCount() + " orphaned, "
-                + result.mismatchedCount() + " mismatched." + formatRejections(result);
+                + result.mismatchedCount() + " mismatched." + formatRejections(result)
+                + (result.countDifferences() == 0
+                        ? ""
+                        : "\n" + TerminalText.escapeLine(Objects.toString(operation.detail(), "")));
     }
 
     private static String formatRejections(Operation.Verification result) {

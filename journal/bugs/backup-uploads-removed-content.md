@@ -1,0 +1,13 @@
+# The backup brought removed content back
+
+**Found by:** the backup.
+
+**How it showed:** Each full copy uploaded text that a small edit had replaced. A vector shard that was rebuilt from the backup kept a deleted workspace's IDs and vectors through `compact`.
+
+**Cause:** A copy had the whole base page of a delta. Loaded vectors were deleted only after 10 idle minutes.
+
+**Fix:** A copy blanks the unused text as the erasure does. An erasure deletes the loaded vectors of a rebuild once the replica serves.
+
+**Test:** `TextDeltaTest.backupLacksTheTextThatADeltaHasReplaced` and `BackupSimulationTest.compactionErasesTheVectorsThatARebuildHasNotUsed`.
+
+**Cost:** A full copy decompresses each page that has a delta. Still open: a replica that restarts between its rebuild and the next erasure keeps the vectors for 10 minutes, and the snapshot of a slow full copy delays the erasure of its partition.
