@@ -38,19 +38,32 @@ public record ManifestClaim(BackupContext context, Bucket bucket, Timeline timel
 
     /** For a cluster that has kept its own data: the writes of a branch that it has given up must not fill a lost partition. */
     CompletableFuture<?> offerClaimAfterRecovery(BackupManifest newest) {
-        Predicate<BackupManifest> isOwnHistory = manifest -> !Timelines.isOtherBranch(timeline, manifest.getTimeline());
-        return isOwnHistory.test(newest)
-                ? offerClaim(newest, 0)
-                : RestorePoints.findLast(bucket, newest.getOldestSequence(), newest.getSequence(), isOwnHistory)
-                        .thenApply(last -> !isOwnHistory.test(last)
-                                ? 0L
-                                : last.getRestoredSequence() != 0 ? last.getRestoredSequence() : last.getSequence())
-                        .exceptionally(failure -> {
-                            if (!Tasks.isRejection(failure)) {
-                                throw RpcException.fromFailure(failure);
-                            }
-                            return 0L;
-                        })
-                        .thenCompose(sequence -> offerClaim(newest, sequence));
+        return findOwnManifest(newest, newest.getOldestSequence())
+                .thenApply(own -> own.equals(newest)
+                        ? 0L
+                        : own.getRestoredSequence() != 0 ? own.getRestoredSequence() : own.getSequence())
+                .exceptionally(failure -> {
+                    if (!Tasks.isRejection(failure)) {
+                        throw RpcException.fromFailure(failure);
+                    }
+                    return 0L;
+                })
+                .thenCompose(sequence -> offerClaim(newest, sequence));
+    }
+
+    /**
+     * Returns the last manifest up to {@code last} that is of no other branch, or the default instance. Branches can alternate, so
+     * it searches for the start of one timeline at a time, whose sequences are consecutive.
+     */
+    private CompletableFuture<BackupManifest> findOwnManifest(BackupManifest last, long oldestSequence) {
+        if (!Timelines.isOtherBranch(timeline, last.getTimeline())) {
+            return CompletableFuture.completedFuture(last);
+        }
+        Predicate<BackupManifest> isEarlier =
+                manifest -> Timelines.areDifferent(manifest.getTimeline(), last.getTimeline());
+        return RestorePoints.findLast(bucket, oldestSequence, last.getSequence() - 1, isEarlier)
+                .thenCompose(earlier -> isEarlier.test(earlier)
+                        ? findOwnManifest(earlier, oldestSequence)
+                        : CompletableFuture.completedFuture(BackupManifest.getDefaultInstance()));
     }
 }

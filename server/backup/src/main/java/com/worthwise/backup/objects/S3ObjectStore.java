@@ -50,6 +50,9 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3ObjectStore implements ObjectStore {
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    /** The names that can differ from one only in its last hexadecimal digit. */
+    private static final int LAST_DIGIT_COUNT = 16;
+
     private static final int FORBIDDEN = 403;
     private static final int PRECONDITION_FAILED = 412;
 
@@ -157,7 +160,7 @@ final class S3ObjectStore implements ObjectStore {
                 return Optional.empty();
             } catch (S3Exception e) {
                 // S3 hides the absence of a key from a client that may list only a prefix of the bucket.
-                if (e.statusCode() != FORBIDDEN || hasKey(s3, encodeKey(name))) {
+                if (e.statusCode() != FORBIDDEN || hasName(s3, name)) {
                     throw e;
                 }
                 return Optional.empty();
@@ -167,32 +170,34 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Boolean> hasObject(String name) {
-        return submitRequest("find", name, s3 -> hasKey(s3, encodeKey(name)));
+        return submitRequest("find", name, s3 -> hasName(s3, name));
     }
 
-    /** It lists the key, because the response to HEAD cannot tell a missing key from a forbidden one. */
-    private boolean hasKey(S3Client s3, String key) {
-        return s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(key)).contents().stream()
-                .anyMatch(object -> object.key().equals(key));
+    /** It lists, because the response to HEAD cannot tell a missing key from a forbidden one. */
+    private boolean hasName(S3Client s3, String name) {
+        String prefix = name.substring(0, name.indexOf('/') + 1);
+        return listNames(s3, prefix, name.substring(0, name.length() - 1), LAST_DIGIT_COUNT)
+                .contains(name);
     }
 
     @Override
     public CompletableFuture<List<String>> listNames(String prefix, String afterName, int maxCount) {
-        // A response can have fewer than maxKeys keys although more follow, so the paginator continues it.
-        return submitRequest(
-                "list",
-                prefix,
-                s3 -> s3
-                        .listObjectsV2Paginator(request -> request.bucket(bucket)
-                                .prefix(encodeKey(prefix))
-                                .startAfter(afterName.isEmpty() ? null : encodeKey(afterName))
-                                .maxKeys(maxCount))
-                        .contents()
-                        .stream()
-                        .limit(maxCount)
-                        .map(S3Object::key)
-                        .map(key -> key.substring(keyPrefix.length()).replace('.', '/'))
-                        .toList());
+        return submitRequest("list", prefix, s3 -> listNames(s3, prefix, afterName, maxCount));
+    }
+
+    /** A response can have fewer than maxKeys keys although more follow, so the paginator continues it. */
+    private List<String> listNames(S3Client s3, String prefix, String afterName, int maxCount) {
+        return s3
+                .listObjectsV2Paginator(request -> request.bucket(bucket)
+                        .prefix(encodeKey(prefix))
+                        .startAfter(afterName.isEmpty() ? null : encodeKey(afterName))
+                        .maxKeys(maxCount))
+                .contents()
+                .stream()
+                .limit(maxCount)
+                .map(S3Object::key)
+                .map(key -> key.substring(keyPrefix.length()).replace('.', '/'))
+                .toList();
     }
 
     @Override

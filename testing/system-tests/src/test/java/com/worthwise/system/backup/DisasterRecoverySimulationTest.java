@@ -218,6 +218,35 @@ class DisasterRecoverySimulationTest {
     }
 
     @Test
+    void secondReturnKeepsTheRestorePointsSinceTheFirst() {
+        for (int index = 0; index < 2; index++) {
+            source.dropJobs(_ -> false);
+            source.putDocument("notes", "page", Map.of("text", "before take-over " + index));
+            source.flushBackup();
+            BackupCluster standby = new BackupCluster(2 + index, "all=1", bucket, "backup.url", URL);
+            standby.restoreBackup(TAKE_OVER);
+            // A binary search over all restore points would probe those of the first standby.
+            for (int count = 0; count < (index == 0 ? 40 : 1); count++) {
+                standby.flushBackup();
+            }
+            source.cluster.waitFor(Duration.ofSeconds(15));
+            source.dropJobs(BackupJob::hasExport);
+            source.cluster.callNode(
+                    "log-1",
+                    TimelineMethods.ADOPT_NODE,
+                    AdoptNodeRequest.newBuilder()
+                            .setNode("log-1")
+                            .setAcceptDataLoss(true)
+                            .build());
+            source.cluster.waitFor(Duration.ofSeconds(30));
+        }
+
+        BackupCluster target = new BackupCluster(4, "all=1", bucket);
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(target.readText("notes", "page")).isEqualTo("before take-over 1");
+    }
+
+    @Test
     void unreachableBucketStopsNeitherARunningNorARestartedCluster() {
         for (SimulatedObjectStore.Faults faults : List.of(
                 SimulatedObjectStore.Faults.UNREACHABLE,
