@@ -6,7 +6,7 @@
 
 **Cause:** Only the memory and the settings of the controller's leader knew of the backup, and nothing checked that an upload had reached the leader's bucket.
 
-**Fix:** Log nodes report their URL to the leader, and keep its last progress and failure on their disks. A leader with another URL or none is `failing`, and gives up no lost partition. The leader looks up each uploaded object before a manifest has it. It starts no new backup in a directory that lacks known manifests. A request to the bucket ends after 90 s.
+**Fix:** Log nodes report their URL to the leader, and keep its last progress and failure on their disks. A leader with another URL or none is `failing`, and gives up no lost partition. The leader looks up each uploaded object before a manifest has it. It starts no new backup in a directory that has lost all manifests. A request to the bucket ends after 90 s.
 
 **Test:** `StoppedBackupSimulationTest`, and `DisasterRecoverySimulationTest.leaderWithoutTheSettingDoesNotGiveUpALostPartition`.
 

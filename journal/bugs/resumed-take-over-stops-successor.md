@@ -1,13 +1,13 @@
-# A resumed take-over stopped a later owner
+# A resumed take-over stopped a cluster that was in use
 
-**Found by:** the operator's tools.
+**Found by:** the operator's tools, and a second one.
 
-**How it showed:** A standby was killed before its claim, and another took over. When the first one started again, it stopped that cluster and served an old restore point.
+**How it showed:** A standby was killed before its claim. When it started again, it stopped the cluster that had taken over meanwhile, or the production cluster that the operator had kept, and served an old restore point.
 
 **Cause:** The claim superseded whichever timeline owned the bucket at that time.
 
-**Fix:** The operation first stores the owner's timeline, and fails if another one has become the owner. It uses the field of the record that only a workspace's restore had used, so the format is unchanged.
+**Fix:** The operation first stores the newest manifest's sequence. If it resumes before its claim, it fails unless the bucket is unchanged. A first fix stored the owner's timeline, which missed the kept cluster, and let an operation without that record continue. The record's format is unchanged.
 
-**Test:** `RestoreGuardsSimulationTest.resumedTakeOverDoesNotStopALaterOwner`.
+**Test:** `RestoreGuardsSimulationTest.resumedTakeOverDoesNotStopALaterOwner` and `takeOverResumesBeforeItsClaimOnlyIfTheFormerClusterIsSilent`.
 
-**Cost:** After a forced recovery of the former cluster during the check, the command must be repeated. So must it if the operation is interrupted before it has stored the timeline. A first version let that case continue, and the tester's script hit it.
+**Cost:** While the former cluster runs, the command must be repeated if the new controller's leader changes before the claim.

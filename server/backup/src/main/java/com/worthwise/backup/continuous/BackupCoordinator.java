@@ -224,7 +224,7 @@ public final class BackupCoordinator {
         peers.updateProgress(progress -> BackupReports.recordManifest(progress, manifest, foreign));
     }
 
-    /** An emptied bucket gets a new backup. A directory is more probably not mounted, and a new backup there would be local. */
+    /** An emptied bucket gets a new backup. An empty directory is more probably not mounted, and a new backup there would be local. */
     private void checkForDeletedManifests(BackupManifest manifest) {
         long knownSequence = Math.max(newest.getSequence(), peers.getProgress().getSequence());
         if (manifest.getSequence() >= knownSequence) {
@@ -232,7 +232,7 @@ public final class BackupCoordinator {
         }
         String problem = "restore points are missing from " + bucket.url() + ": the newest has sequence="
                 + manifest.getSequence() + ", but had " + knownSequence;
-        if (bucket.url().getScheme().equals("file")) {
+        if (manifest.getSequence() == 0 && bucket.url().getScheme().equals("file")) {
             newest = BackupManifest.getDefaultInstance();
             throw Tasks.createRejection(problem + ". Mount the directory on node "
                     + context.getNode().environment().getAddress() + ". If it is lost, set backup.url to another one");

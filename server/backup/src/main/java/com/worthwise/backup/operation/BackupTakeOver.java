@@ -23,8 +23,8 @@ import java.util.function.LongFunction;
  * under it.
  */
 final class BackupTakeOver {
-    /** The former timeline of an operation that was interrupted before it had stored one. */
-    static final long UNKNOWN_TIMELINE_ID = -1;
+    /** The start sequence of an operation that was interrupted before it had stored one. */
+    static final long UNKNOWN_SEQUENCE = -1;
 
     private static final Duration TIMELINE_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -36,21 +36,23 @@ final class BackupTakeOver {
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final NodeContext node;
-    private final LongFunction<CompletableFuture<?>> formerTimelineRecorder;
+    private final LongFunction<CompletableFuture<?>> sequenceRecorder;
+    private final long startSequence;
     private long formerTimelineId;
     private BackupManifest observed = BackupManifest.getDefaultInstance();
     private long deadlineMillis;
 
     /**
-     * @param formerTimelineId the one that {@code formerTimelineRecorder} has durably stored for this operation, or 0
+     * @param startSequence that of the newest manifest at the start of a resumed operation, or 0 for a new one
+     * @param sequenceRecorder stores it durably
      */
     BackupTakeOver(
             RestoreCluster cluster,
             Bucket bucket,
-            long formerTimelineId,
-            LongFunction<CompletableFuture<?>> formerTimelineRecorder) {
-        this.formerTimelineId = formerTimelineId;
-        this.formerTimelineRecorder = formerTimelineRecorder;
+            long startSequence,
+            LongFunction<CompletableFuture<?>> sequenceRecorder) {
+        this.startSequence = startSequence;
+        this.sequenceRecorder = sequenceRecorder;
         this.cluster = cluster;
         this.bucket = bucket;
         node = cluster.context().getNode();
@@ -63,15 +65,22 @@ final class BackupTakeOver {
                 || Timelines.supersedes(own, newest.getTimeline());
     }
 
-    /** Stores which cluster the operator means to stop. The operation can resume long after another one has replaced that. */
+    /**
+     * Notes which cluster the operator means to stop. An operation can resume long after the operator has given it up, so it
+     * then claims the backup only if no cluster has used that since its start.
+     */
     CompletableFuture<?> recordFormerCluster(BackupManifest newest) {
         return bucket.readNewestWitness().thenCompose(witness -> {
-            if (formerTimelineId != 0) {
-                requireFormerCluster(witness, newest);
-                return CompletableFuture.completedFuture(true);
-            }
             formerTimelineId = getOwner(witness, newest).getTimelineId();
-            return formerTimelineRecorder.apply(formerTimelineId).thenApply(_ -> true);
+            if (startSequence == 0) {
+                return sequenceRecorder.apply(newest.getSequence()).thenApply(_ -> true);
+            }
+            if (!isOwnClaim(witness) && (newest.getSequence() != startSequence || witness.getTakeOver())) {
+                throw Tasks.createRejection(
+                        "the restore was interrupted before its claim, and another cluster can be using " + bucket.url()
+                                + ". To stop that cluster, repeat the command");
+            }
+            return CompletableFuture.completedFuture(true);
         });
     }
 
@@ -116,8 +125,7 @@ final class BackupTakeOver {
     private void requireFormerCluster(WitnessRecord witness, BackupManifest newest) {
         Timeline owner = getOwner(witness, newest);
         if (owner.getTimelineId() != formerTimelineId && !isOwnClaim(witness)) {
-            throw Tasks.createRejection("timeline " + Timelines.formatId(owner)
-                    + (formerTimelineId == UNKNOWN_TIMELINE_ID ? " can have" : " has") + " become the owner of "
+            throw Tasks.createRejection("timeline " + Timelines.formatId(owner) + " has become the owner of "
                     + bucket.url() + " since this restore was started. To stop that cluster too, repeat the command");
         }
     }

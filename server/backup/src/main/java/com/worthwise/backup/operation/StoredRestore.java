@@ -123,7 +123,7 @@ final class StoredRestore {
                                     scoped,
                                     bucket,
                                     resumed && record.getCheckpoint() == 0
-                                            ? BackupTakeOver.UNKNOWN_TIMELINE_ID
+                                            ? BackupTakeOver.UNKNOWN_SEQUENCE
                                             : record.getCheckpoint(),
                                     this::recordCheckpoint))
                     .restoreCluster();

@@ -264,10 +264,34 @@ class RestoreGuardsSimulationTest {
         assertThat(standby.waitForOperation(operationId, _ -> false)
                         .orElseThrow()
                         .detail())
-                .contains("become the owner");
+                .contains("interrupted before its claim");
         standby.cluster.waitFor(Duration.ofSeconds(30));
         successor.putPages("later", 1);
         successor.flushBackup();
+    }
+
+    @ParameterizedTest(name = "former cluster runs {0}")
+    @ValueSource(booleans = {false, true})
+    void takeOverResumesBeforeItsClaimOnlyIfTheFormerClusterIsSilent(boolean formerClusterRuns) {
+        BackupCluster source = startSource();
+        RestoreRequest takeOver = RestoreRequest.ofCluster(URL, source.flushBackup(), true);
+        BackupCluster standby = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        standby.dropJobs(BackupJob::hasCheck);
+        String operationId = standby.startOperation("restores", takeOver);
+        standby.waitForOperation(operationId, operation -> operation.detail().equals("checking the objects"));
+        standby.cluster.killNode("node-1");
+        standby.dropJobs(_ -> false);
+        if (formerClusterRuns) {
+            source.flushBackup();
+        }
+
+        standby.cluster.startNode("node-1");
+
+        assertThat(standby.waitForOperation(operationId, _ -> false)
+                        .orElseThrow()
+                        .state())
+                .isEqualTo(formerClusterRuns ? "failed" : "succeeded");
+        standby.restoreBackup(takeOver);
     }
 
     private BackupCluster startSource() {

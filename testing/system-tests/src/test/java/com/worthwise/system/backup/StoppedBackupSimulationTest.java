@@ -90,6 +90,15 @@ class StoppedBackupSimulationTest {
     }
 
     @Test
+    void directoryContinuesAfterTheDeletionOfItsNewestManifest() {
+        BackupCluster source = startSource("all=1", DIRECTORY_URL);
+        source.flushBackup();
+        bucket.getObjects().remove(bucket.getObjects().ceilingKey("manifests/"));
+
+        source.flushBackup();
+    }
+
+    @Test
     void flushFailsWhileTheBucketHangs() {
         BackupCluster source = startSource("all=1", URL);
         bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofDays(100), false));
