@@ -126,7 +126,15 @@ public final class RaftCluster {
             public RowFormat getRowFormat() {
                 return new RowFormat(
                         StoredFormat.LOG_ROWS,
-                        Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
+                        Map.of(
+                                1,
+                                RowMigration.COMPATIBLE,
+                                2,
+                                RowMigration.COMPATIBLE,
+                                3,
+                                RowMigration.COMPATIBLE,
+                                4,
+                                RowMigration.COMPATIBLE));
             }
 
             @Override

@@ -92,7 +92,15 @@ class RowMigrationTest {
         };
         return new RowFormat(
                         StoredFormat.LOG_ROWS,
-                        Map.of(1, migration, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE))
+                        Map.of(
+                                1,
+                                migration,
+                                2,
+                                RowMigration.COMPATIBLE,
+                                3,
+                                RowMigration.COMPATIBLE,
+                                4,
+                                RowMigration.COMPATIBLE))
                 .openDatabase(disk, "database", List.of(ROWS));
     }
 }

@@ -137,7 +137,7 @@ final class WriteAheadLogTest {
         try (DiskFile file = node.getDisk().openFile("raft/wal/0000000000000001")) {
             ByteBuffer header = ByteBuffer.allocate(24);
             file.read(0, header);
-            header.putInt(4, StoredFormat.WRITE_AHEAD_LOG.getCurrentVersion() + 1);
+            header.putInt(4, StoredFormat.WRITE_AHEAD_LOG.getNewestVersion() + 1);
             CRC32C checksum = new CRC32C();
             checksum.update(header.array(), 0, 20);
             file.write(0, header.putInt(20, (int) checksum.getValue()).flip());
