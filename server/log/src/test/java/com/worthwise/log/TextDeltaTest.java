@@ -60,7 +60,7 @@ final class TextDeltaTest {
                 .contains("secret");
 
         try (BackupSnapshot snapshot =
-                BackupSnapshot.openSnapshot(replica.database, null, 1).orElseThrow()) {
+                BackupSnapshot.openSnapshot(replica.database, null, _ -> true).orElseThrow()) {
             CopyBatch.Document document = LogTables.parseMessage(
                             CopyBatch.parser(), snapshot.readBlock().getRows())
                     .getDocuments(0);
