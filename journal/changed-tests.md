@@ -416,39 +416,32 @@ The change was compiled, but not run.
 
 ## Changes after release 0.2.0
 
-| Test | Change | Second reader |
+A further reader (a model), who wrote none of them, read the diffs since `72dd1221`, and ran no test. The table omits new cases, and changes that only follow a signature or move code.
+
+| Test | Change | Verdict |
 |---|---|---|
-| `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder` | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt. Every other input must still be part of a chunk | |
-| `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed. The assertion is the same | |
-| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The same assertions. The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | |
-| `SinkTaskTest.refusedPutRestrictsThePageAndAppliesWhenItIsRetried` | The task retries itself, so the test requires the held offset instead of an exception. The assertions on the page remain | |
-| `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
-| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
-| `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
-
-
-## With the fork of a forced recovery
-
-| Test | Change |
-|---|---|
-| `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It required a write to keep its version on a follower that crashed before it could learn of the commit, which is the bug. It now waits 2 s first, with the same assertions. `forcedRecoveryRepeatsAWrite*` has the former schedule, and requires the write under a new version |
-| `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header, which loses nothing and is not counted. The test now flips bits until one is past the header |
-| Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
-| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole, and the warm-up repeats until the index is loaded. The limits are the same | |
-| `ClusterOperator.waitUntilHealthy`, and other callers of `isHealthy` | They call `isEveryReplicaServing`, which is the former `isHealthy` unchanged | |
-| `ConsoleTest.staysHealthyWhile*`, `namesAFailingBackupAndAFullDisk` | They gave invented statuses to console code that is [gone](one-list-of-problems.md). `ClusterProblemsTest` has their cases, and `namesAFailingBackupWithItsCause` breaks a real backup | |
-| `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must now [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | |
-| `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | |
-| `RecoveryTest.rebuildsReplicaWhenRead*` of the stores | Its request has a chunk hash. One without a hash stands for a page without text, and no longer reads the disk | |
-| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The same assertions. The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | |
-| `SinkTaskTest.refusedPutRestrictsThePageAndAppliesWhenItIsRetried` | The task retries itself, so the test requires the held offset instead of an exception. The assertions on the page remain | |
-| `SinkTaskTest.omittedTextIsKept` | The same assertion, for an update without the former row. Debezium omits no text in an insert | |
-| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | Stricter: the offset is not committed | |
-| `BackupTest.restoredClusterRefuses*` | As strict. The export has one more line, for the tombstone that it used to omit | |
-
-## Keyword search and phrases
-
-`TermRunTest.searchThatSkipsFrequentTerms*` requires a recall of 1 instead of 0.98. `PhrasesTest` passes a document key, its property has more characters, and its test of title and text covers the file name too.
-| Every test with `@ExpectedToFail` | It accepts only the failure of its last assertion, so a broken setup fails it | |
-| `RealEmbedderTest.recallMatchesBruteForce` | The reference vector of a chunk is the weighted sum of the parts that the server received, instead of the truncated whole. The limits are the same | |
-| `FloodSimulationTest.floodThroughOneGateway*`, case `delete` | It is now `floodOfRevocations*`, because the throttle [no longer refuses deletes](bugs/revocations-refused-in-an-overload.md). The load and the latency limits are the same. The successes in the last 10 s are those of earlier requests, and none of the first 5,000 may be refused | |
+| `ConsoleTest.staysHealthyWhile*` | Removed. It gave invented statuses to console code that is [gone](one-list-of-problems.md), and `ClusterProblemsTest` has its cases | Outdated, but weaker in one point. `ClusterProblemsTest` is told that a partition is new, so nothing tests that the controller detects it. Remedy: require no `partition_unavailable` throughout a simulated split |
+| `RealEmbedderTest.recallMatchesBruteForce` | A chunk's reference is the weighted sum of the parts that the server received, instead of the truncated whole. The warm-up repeats until the index is loaded. It is no longer expected to fail | [The old reference was wrong](bugs/real-model-scores-differ.md), and the limits are the same. But the new one accepts any needless division, which the manual allows, and takes its weights from the product's `ChunkDivision`. Remedy: compute the sum in the test |
+| `ConsoleTest.namesAFailingBackup*` | It breaks a real backup. The full disk is now a case of `ClusterProblemsTest` | Stricter: it also requires the cause, and health afterwards |
+| `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It waits 2 s before the follower crashes. `forcedRecoveryRepeatsAWrite*` has the former schedule | The old test required a write to keep its version on a follower that could not know of its commit, which is [the bug](recovery-fork.md). As strict: the assertions remain, and the former schedule must keep the write under a new version, at two more crash points |
+| `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header. It now flips bits until one is past the header | The old test was wrong, because damage to the header alone loses nothing and is not counted. As strict, with the same seeds. `WalDamageTest` covers the header |
+| `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | Outdated by an intended change. As strict: the node still runs beside the cluster with its old disk, and the cluster must still regain its redundancy |
+| `FloodSimulationTest.floodThroughOneGateway*`, case `delete` | Now `floodOfRevocations*`, because the throttle [no longer refuses deletes](bugs/revocations-refused-in-an-overload.md). The successes in the last 10 s are those of earlier requests | Outdated by an intended change. The load and both latency limits are the same, and no answered request of the first 5,000 may be refused. Nothing bounds the wait of a flooding workspace's own deletes, which is that fix's recorded cost |
+| `RecoveryTest.rebuildsReplicaWhenRead*` of the stores | Its request has a chunk hash. One without it stands for a page without text, and no longer reads the disk | Outdated. As strict |
+| `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder`, the fake embedder | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt | Outdated. As strict: only `ping` with up to six digits is exempt, and every other input must be part of a chunk |
+| `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | Outdated. The assertions are the same. The idle case has 34 s instead of 31 s, for the probes |
+| `SinkTaskTest.refusedPutRestrictsThePage*` | The task retries itself, so the test requires the held offset instead of an exception | Outdated. As strict about the page and stricter about the offset, although it no longer sees the code `backlog_full` |
+| `SinkTaskTest.omittedTextIsKept` | An update without the former row, instead of an insert | The old test was wrong: Debezium omits no text in a plain insert. The assertion is the same |
+| `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | The offset must not be committed | Stricter |
+| `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed | Outdated. As strict, and a new test requires the refusal of the former line |
+| `BackupTest.restoredClusterRefuses*` | The export has one more line, for the tombstone that it used to omit | The old test asserted the bug. As strict |
+| `ClusterOperator.waitUntilHealthy`, `MembershipFaults`, `Resize`, `TopologyChangeTest`, `UnreachableNodeTest` | They call `isEveryReplicaServing` instead of `isHealthy` | As strict: that is the former `isHealthy`, unchanged |
+| Every test with `@ExpectedToFail` | It accepts only the failure of one assertion | Stricter: a broken setup now fails it |
+| `BackupSimulationTest.statusIsNotHealthyAfterAFailedRestore` | No longer expected to fail | Stricter |
+| `RestoreGuardsSimulationTest.resumedTakeOverDoesNotStopALaterOwner` | A second phase of the interruption, a slow bucket until then, and another message | As strict: the later owner must still write and flush |
+| `TermRunTest.searchThatSkipsFrequentTerms*` | A recall of 1 instead of 0.98 | Stricter |
+| `PhrasesTest` | It also checks the postings' terms and the file name, and its property draws from more characters | Stricter. Every old case, the seed and the minimum of checked terms remain |
+| `ModelCheckingEmbedderTest` | A sample's similarity is a cosine instead of a dot product | As strict: the former vectors have unit length |
+| `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | Stricter |
+| `StoredFormatTest`, `UpgradeTest` | The record of released formats is that of 0.2.0, and is compared with each format's newest version. The fixtures of 0.2.0 are new | As strict. Every earlier fixture remains |
+| `RecallMeasurement`, `Workload` | Two more families of keyword queries in large workspaces | Stricter. The former queries keep their own figure |
