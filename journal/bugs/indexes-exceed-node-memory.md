@@ -38,6 +38,9 @@ A larger planned overhead was rejected: it would waste memory on most nodes, and
 
 **Tests.** `MemoryGovernorTest`, `IndexCacheTest` and `SearchTest.indexThatLoadsDuringAnImportReservesTheImportedEntries`.
 
+With 2,550 MiB, which cannot hold the indexes, one run on an idle machine went through the import, the splits and the traffic. No node was killed, and the highest resident size
+was 2,365 MiB. It was stopped during the measurement of recall, so it has no latencies.
+
 **Cost.** A node that would have been killed searches without some planes, or scans a shard from disk, and logs that. The CPU cost of malloc without huge pages was not measured.
 
 ## Open: the command still misses its latency limits
