@@ -53,11 +53,16 @@ final class ModelServer implements AutoCloseable {
         return vector;
     }
 
-    /** Returns the unit vector that the manual defines for {@code chunk}, from the parts in which the cluster has sent it. */
+    /** Returns the normalized sum of the parts in which the cluster has sent {@code chunk}, weighted by their lengths. */
     float[] embedChunk(String chunk) {
         List<ByteString> parts = listReceivedParts(ByteString.copyFromUtf8(chunk));
         float[] vector = new float[MiniLmModel.DIMENSIONS];
-        parts.forEach(part -> ChunkDivision.addPartVector(vector, part, embedText(toInput(part))));
+        for (ByteString part : parts) {
+            float[] partVector = embedText(toInput(part));
+            for (int index = 0; index < vector.length; index++) {
+                vector[index] += part.size() * partVector[index];
+            }
+        }
         float length = (float) Math.sqrt(Vectors.computeDotProduct(vector, vector));
         for (int index = 0; index < vector.length; index++) {
             vector[index] /= length;

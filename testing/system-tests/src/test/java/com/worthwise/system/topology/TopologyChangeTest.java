@@ -44,6 +44,18 @@ class TopologyChangeTest {
     }
 
     @Test
+    void childOfASplitIsNoProblemBeforeItsFirstReports() {
+        LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of());
+        String operationId = loaded.startSplit("log");
+        for (int step = 0; step < 500; step++) {
+            loaded.cluster.waitFor(Duration.ofMillis(20));
+            assertThat(loaded.operator.findStatus("").orElseThrow().problems())
+                    .noneMatch(problem -> problem.kind().equals("partition_unavailable"));
+        }
+        loaded.waitForSuccess(operationId);
+    }
+
+    @Test
     void givesAWorkspaceItsOwnPartitionWithoutEmbeddingAgain() {
         LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of());
         loaded.load.auditWorkspaces();
