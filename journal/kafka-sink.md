@@ -61,3 +61,29 @@ A third one's rows took 0.5 to 0.8 s, no page was more public than its row, and 
 - If the key lacks the document ID, a stale delete is taken as harmless unless the task remembers the stored version.
 - If the worker confirms the former database's offset to a restored slot before it has stored a new one, a further restart skips changes until the log has reached it. By reading, that takes a flush within the first moments of streaming.
 - An unavailable log partition delays each attempt, and so the other workspaces, by the gateway's timeout.
+
+## Fences
+
+**Problem.** A second tester found three leaks with one cause: a `restrict` neither stores nor reveals a source version. An earlier put could undo it, and it could be stale without a sign.
+
+| Option | Result |
+|---|---|
+| The log stores a restriction's version | The simplest, and it would cover every client. It changes the row format, which could not be validated in time. Not built |
+| Retry puts with `if_version` | A first attempt or the put of an absent page can be delayed too. Not built |
+| Fence only after an unknown outcome | The client's failover hides a timeout behind the next gateway's 403. Not built |
+| Fence only at a version that no record has, and else repeat the restriction with each retry | Built first. With consecutive versions, as `@offset` gives, the test showed a public page between two retries |
+| **Fence at the change's version minus 1** | A patch of the readers, or a delete if the page is absent |
+
+A *probe* is that patch with an `if_version` that no page has. It changes nothing, and returns a higher source version, or else whether the page is live and public. Each invalid record gets one.
+A put gets a fence only if an unacknowledged earlier write may allow more readers, and an invalid record if there is any such write. The offset stays before that write until the fence is acknowledged.
+An invalid patch behind a waiting put is fenced at its own version, so that the put still writes its text.
+
+A replayed record can have the version of a fence, and conflicts. Such a fence has no readers, so a probe repeats it exactly and gets 200. The record then waits for its successor, like any stale one.
+
+**Cost.** A write key cannot read a page's readers, so a fence keeps the row's readers only if the page was public and no record can have the fence's version. Otherwise nobody finds the page until its
+change applies. An evicted earlier write counts as more public. An invalid record takes two requests instead of one, and a fenced change three, all in batches. Changes that apply take no more than before.
+
+**Limits.**
+
+- If an invalid patch follows the waiting put of an absent page, that put's readers hold from its write to the fence, which the same call of the task sends.
+- A put with the very version of its page's delete looks like a replay, so it fails the task as a backward version instead of being reported as invalid.

@@ -33,6 +33,7 @@ final class ChangeFeed {
     private final ChangeWriter writer;
     private final PendingChanges pending;
     private final ReplayTracker replays;
+    private final PageRestrictor restrictor;
     private final LongSupplier monotonicMillis;
     private final BiConsumer<SinkRecord, DataException> invalidRecordHandler;
     private final Runnable commitRequester;
@@ -50,6 +51,7 @@ final class ChangeFeed {
         this.writer = writer;
         this.pending = pending;
         this.replays = replays;
+        restrictor = new PageRestrictor(writer, pending, replays);
         this.monotonicMillis = monotonicMillis;
         this.invalidRecordHandler = invalidRecordHandler;
         this.commitRequester = commitRequester;
@@ -73,8 +75,9 @@ final class ChangeFeed {
                 // It was superseded by a pending change, which an earlier one of this batch has removed.
                 outcome = writer.writeChanges(List.of(change)).getFirst();
             }
+            Predecessors predecessors = findPredecessors(change);
             removeSupersededChanges(change);
-            Optional.ofNullable(recordOutcome(change, outcome)).ifPresent(added::add);
+            Optional.ofNullable(recordOutcome(change, outcome, predecessors)).ifPresent(added::add);
         }
         added.removeIf(entry -> pending.findChange(entry.key.page(), entry.key.patch()) != entry);
         List<Outcome> restrictions = restrictPages(added);
@@ -106,8 +109,13 @@ final class ChangeFeed {
                     scheduleRetry(entry, outcome);
                 } else {
                     pending.removeChange(entry);
-                    Optional.ofNullable(recordOutcome(entry.getChange(), outcome))
+                    Optional.ofNullable(recordOutcome(entry.getChange(), outcome, entry.predecessors))
                             .ifPresent(added::add);
+                    PendingChange patch = pending.findChange(entry.key.page(), true);
+                    if (!entry.key.patch() && patch != null && patch.error != null && !added.contains(patch)) {
+                        // Its fence has waited for this put to create the page.
+                        added.add(patch);
+                    }
                 }
             }
             queue.recordAttempt(entries.size() - refusedCount, refusedCount, monotonicMillis.getAsLong());
@@ -140,7 +148,7 @@ final class ChangeFeed {
         for (PageChange change : changes) {
             RetryQueue queue = pending.findQueue(change);
             if (change.error() != null) {
-                outcomes.put(change, new Outcome(Verdict.INVALID, 400, "", change.error(), null));
+                outcomes.put(change, new Outcome(Verdict.INVALID, 400, "", change.error(), null, null));
             } else if (queue != null && queue.defersChanges(nowMillis)) {
                 outcomes.put(change, queue.lastRefusal);
             } else if (findHigherPendingVersion(change) == null) {
@@ -160,6 +168,17 @@ final class ChangeFeed {
         return entry != null && isNewer(entry, change) ? entry.version : null;
     }
 
+    private @Nullable Predecessors findPredecessors(PageChange change) {
+        Predecessors predecessors = null;
+        for (boolean patch : List.of(true, false)) {
+            PendingChange entry = pending.findChange(change.page(), patch);
+            if (entry != null && !isNewer(entry, change)) {
+                predecessors = Predecessors.addChange(predecessors, entry, change);
+            }
+        }
+        return predecessors;
+    }
+
     private void removeSupersededChanges(PageChange change) {
         for (boolean patch : change.hasOperation("patch") ? List.of(true) : List.of(true, false)) {
             PendingChange entry = pending.findChange(change.page(), patch);
@@ -176,12 +195,10 @@ final class ChangeFeed {
     }
 
     /** Returns the change that has become pending, or null if {@code change} is finished. */
-    private @Nullable PendingChange recordOutcome(PageChange change, Outcome outcome) {
-        Long storedVersion = outcome.storedVersion();
-        if (outcome.verdict() == Verdict.STALE
-                && storedVersion != null
-                && storedVersion > Objects.requireNonNull(change.version())) {
-            replays.recordStaleChange(change, storedVersion);
+    private @Nullable PendingChange recordOutcome(
+            PageChange change, Outcome outcome, @Nullable Predecessors predecessors) {
+        if (change.version() != null && outcome.isStaleFor(change.version())) {
+            replays.recordStaleChange(change, Objects.requireNonNull(outcome.storedVersion()));
             return null;
         }
         replays.recordChange(change);
@@ -206,6 +223,8 @@ final class ChangeFeed {
                 outcome.status() == 409
                         ? change.createRestriction(Objects.requireNonNull(change.version()))
                         : change.createRestriction());
+        entry.predecessors = predecessors;
+        entry.conflicts = outcome.status() == 409;
         pending.addChange(entry);
         if (needsRetry(change, outcome)) {
             scheduleRetry(entry, outcome);
@@ -232,9 +251,7 @@ final class ChangeFeed {
 
     /** A change that needs no retry is finished once its page is restricted. */
     private List<Outcome> restrictPages(List<PendingChange> entries) {
-        List<Outcome> outcomes = writer.restrictPages(entries.stream()
-                .map(entry -> Objects.requireNonNull(entry.restriction))
-                .toList());
+        List<Outcome> outcomes = restrictor.restrictPages(entries);
         for (int index = 0; index < entries.size(); index++) {
             PendingChange entry = entries.get(index);
             if (needsRetry(outcomes.get(index))) {

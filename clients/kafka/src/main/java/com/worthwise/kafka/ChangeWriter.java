@@ -38,13 +38,26 @@ final class ChangeWriter {
         RETRY
     }
 
+    /** What a failed {@code if_version} reveals. {@code restricted} means that the readers lack {@code *}. */
+    record StoredPage(long liveVersion, boolean restricted) {
+        boolean isLive() {
+            return liveVersion > 0;
+        }
+    }
+
     /** {@code cause} is empty for {@link Verdict#APPLIED} and {@link Verdict#ERASED}. */
     record Outcome(
             Verdict verdict,
             int status,
             String code,
             String cause,
-            @Nullable Long storedVersion) {}
+            @Nullable Long storedVersion,
+            @Nullable StoredPage storedPage) {
+        /** Returns true if the page has a higher source version than {@code version}. */
+        boolean isStaleFor(long version) {
+            return verdict == Verdict.STALE && storedVersion != null && storedVersion > version;
+        }
+    }
 
     private final BatchSender sender;
     private final Map<String, WorkspaceDeletion> deletionsByWorkspaceId = new HashMap<>();
@@ -67,7 +80,7 @@ final class ChangeWriter {
         Outcome[] outcomes = sendOperations(restrictions, _ -> false).toArray(Outcome[]::new);
         // Invalid readers allow nobody. If that is invalid too, so are the IDs, and no such page exists.
         int[] invalidIndexes = IntStream.range(0, outcomes.length)
-                .filter(index -> outcomes[index].verdict() == Verdict.INVALID)
+                .filter(index -> outcomes[index].verdict() == Verdict.INVALID && hasReaders(restrictions.get(index)))
                 .toArray();
         List<Outcome> resends = sendOperations(
                 Arrays.stream(invalidIndexes)
@@ -89,7 +102,7 @@ final class ChangeWriter {
         for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
             IntStream.range(0, outcomes.length)
                     .filter(index -> needsAttempt(outcomes[index]) && isErased.test(index))
-                    .forEach(index -> outcomes[index] = new Outcome(Verdict.ERASED, 412, "", "", null));
+                    .forEach(index -> outcomes[index] = new Outcome(Verdict.ERASED, 412, "", "", null, null));
             int[] indexes = IntStream.range(0, outcomes.length)
                     .filter(index -> needsAttempt(outcomes[index]))
                     .toArray();
@@ -112,7 +125,7 @@ final class ChangeWriter {
 
     private Outcome interpretResult(WriteOperation operation, BatchResult result) {
         if (result.isAcknowledged()) {
-            return new Outcome(Verdict.APPLIED, result.status(), "", "", null);
+            return new Outcome(Verdict.APPLIED, result.status(), "", "", null, null);
         }
         String code = Objects.requireNonNullElse(result.code(), "");
         String cause = result.detail() + " (" + result.status() + " " + code + ")";
@@ -131,7 +144,9 @@ final class ChangeWriter {
                 throw new ConnectException("cannot write or restrict pages with worthwise.api.key: " + cause);
             default -> Verdict.RETRY;
         };
-        return new Outcome(verdict, result.status(), code, cause, result.storedSourceVersion());
+        Long liveVersion = result.liveVersion();
+        StoredPage page = liveVersion == null ? null : new StoredPage(liveVersion, result.restricted());
+        return new Outcome(verdict, result.status(), code, cause, result.storedSourceVersion(), page);
     }
 
     /** A deletion clears the source versions, so only the time keeps a replay from bringing back its pages. */
@@ -146,12 +161,17 @@ final class ChangeWriter {
         return deletionsByWorkspaceId.getOrDefault(workspaceId, NO_DELETION);
     }
 
+    private static boolean hasReaders(WriteOperation operation) {
+        List<String> readers = operation.fields().readers();
+        return readers != null && !readers.isEmpty();
+    }
+
     private static WriteOperation removeReaders(WriteOperation restriction) {
         return new WriteOperation(
                 restriction.op(),
                 restriction.workspaceId(),
                 restriction.documentId(),
-                null,
+                restriction.ifVersion(),
                 restriction.fields().withReaders(List.of()));
     }
 }

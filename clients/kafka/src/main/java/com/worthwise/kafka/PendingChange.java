@@ -33,9 +33,16 @@ final class PendingChange {
     @Nullable
     String error;
 
+    /** The log has another operation with this change's source version. */
+    boolean conflicts;
+
     /** Null unless the change waits for a retry. */
     @Nullable
     RetryQueue queue;
+
+    /** Null if there are none, or once a fence excludes them. */
+    @Nullable
+    Predecessors predecessors;
 
     PendingChange(PageChange change, WriteOperation restriction) {
         key = Key.fromChange(change);
@@ -45,6 +52,19 @@ final class PendingChange {
         sizeBytes = Row.estimateRecordBytes(change.origin().record());
         this.change = change;
         this.restriction = restriction;
+    }
+
+    /** No later change inherits the predecessors of an invalid one. A patch or a delete is its own fence, which no limit delays. */
+    boolean needsFence() {
+        return predecessors != null
+                && (error != null || (queue != null && queue.key.put() && predecessors.morePublic()));
+    }
+
+    /** Returns the offset from which a task that takes over must read. */
+    long getResumeOffset() {
+        return predecessors != null && (predecessors.morePublic() || error != null)
+                ? Math.min(offset, predecessors.offset())
+                : offset;
     }
 
     PageChange getChange() {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,9 @@ final class PendingChanges {
     }
 
     void markRestricted(PendingChange pending) {
+        if (pending.needsFence()) {
+            pending.predecessors = null;
+        }
         pending.restriction = null;
         unrestricted.remove(pending);
     }
@@ -147,7 +151,7 @@ final class PendingChanges {
     }
 
     Map<TopicPartition, Long> findFirstOffsets() {
-        return findFirstOffsets(changesByKey.values().stream());
+        return findFirstOffsets(changesByKey.values().stream(), PendingChange::getResumeOffset);
     }
 
     /** Evicts the last changes of each queue that exceeds its share of {@code maxBytes}. A queue keeps one while memory allows. */
@@ -176,9 +180,11 @@ final class PendingChanges {
 
     /** Returns the first offset in each partition of the evicted changes whose queues use at most half of their share. */
     Map<TopicPartition, Long> findReloadOffsets() {
-        return findFirstOffsets(queues.values().stream()
-                .filter(queue -> queue.loadedBytes <= getShareBytes() / 2)
-                .flatMap(queue -> queue.evicted.stream()));
+        return findFirstOffsets(
+                queues.values().stream()
+                        .filter(queue -> queue.loadedBytes <= getShareBytes() / 2)
+                        .flatMap(queue -> queue.evicted.stream()),
+                pending -> pending.offset);
     }
 
     boolean canReloadChanges() {
@@ -216,9 +222,10 @@ final class PendingChanges {
         return Math.max(1, maxBytes / queues.size());
     }
 
-    private static Map<TopicPartition, Long> findFirstOffsets(Stream<PendingChange> changes) {
+    private static Map<TopicPartition, Long> findFirstOffsets(
+            Stream<PendingChange> changes, ToLongFunction<PendingChange> getOffset) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        changes.forEach(pending -> offsets.merge(pending.partition, pending.offset, Math::min));
+        changes.forEach(pending -> offsets.merge(pending.partition, getOffset.applyAsLong(pending), Math::min));
         return offsets;
     }
 }

@@ -53,6 +53,8 @@ final class ReplayTracker {
     void recordChange(PageChange change) {
         Long version = change.version();
         if (version == null) {
+            // Its restriction is unconditional, and its fence has the version of the record before it.
+            staleChanges.remove(change.page());
             return;
         }
         StaleChange stale = staleChanges.get(change.page());

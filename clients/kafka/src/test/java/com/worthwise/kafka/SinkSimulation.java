@@ -12,12 +12,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +31,10 @@ import org.apache.kafka.connect.sink.SinkRecord;
 /** A table, its topic and two workers in virtual time. They write to a real cluster, through faults that each workspace has. */
 final class SinkSimulation implements AutoCloseable {
     static final int WORKER_COUNT = 2;
+
+    /** One more than the gateway accepts. */
+    static final List<String> INVALID_READERS =
+            IntStream.rangeClosed(0, 1000).mapToObj(index -> "u" + index).toList();
 
     private static final int POLL_MILLIS = 100;
     private static final int MAX_POLL_RECORD_COUNT = 5;
@@ -73,16 +80,23 @@ final class SinkSimulation implements AutoCloseable {
     private final List<Event> events = new ArrayList<>();
     private final Map<String, Fault> faultsByWorkspaceId = new HashMap<>();
     private final Map<String, Integer> putCountsByWorkspaceAndSecond = new HashMap<>();
+    private final List<WriteOperation> unforwardedOperations = new ArrayList<>();
+
+    /** The rows whose latest text was in an invalid record. */
+    private final Set<Integer> skippedTextIds = new HashSet<>();
+
+    private long versionStep = 2;
     private long nowMillis = 1_000_000;
     private long lastVersion = 1;
 
-    SinkSimulation(ClusterFile cluster, WorthwiseClient client, long seed, long maxPendingBytes) {
+    SinkSimulation(ClusterFile cluster, WorthwiseClient client, long seed, long maxPendingBytes, boolean skipsInvalid) {
         this.client = client;
         this.maxPendingBytes = maxPendingBytes;
         random = new SplittableRandom(seed).split();
         properties = Map.of(
                 "worthwise.gateways", String.join(",", cluster.gateways()),
                 "worthwise.api.key", cluster.readApiKey(),
+                "worthwise.skip.invalid", String.valueOf(skipsInvalid),
                 "worthwise.format", "debezium",
                 "worthwise.workspace.field", "workspace",
                 "worthwise.version.field", "version",
@@ -99,7 +113,12 @@ final class SinkSimulation implements AutoCloseable {
     }
 
     void putRow(int id, int workspaceIndex, List<String> readers) {
-        lastVersion += 2;
+        lastVersion += versionStep;
+        if (readers.equals(INVALID_READERS)) {
+            skippedTextIds.add(id);
+        } else {
+            skippedTextIds.remove(id);
+        }
         Map<String, Object> row = Map.of(
                 "id", id,
                 "workspace", workspacePrefix + workspaceIndex,
@@ -110,9 +129,35 @@ final class SinkSimulation implements AutoCloseable {
         publishEvent(id, before == null ? "c" : "u", before, row);
     }
 
+    /** Publishes an update that omits the unchanged text, if the row exists and its text was in a valid record. */
+    void patchRow(int id, List<String> readers) {
+        if (!rowsById.containsKey(id) || skippedTextIds.contains(id)) {
+            return;
+        }
+        lastVersion += versionStep;
+        Map<String, Object> row = new HashMap<>(rowsById.get(id));
+        row.putAll(Map.of("version", lastVersion, "readers", readers));
+        rowsById.put(id, row);
+        Map<String, Object> after = new HashMap<>(row);
+        after.put("text", Row.UNAVAILABLE_VALUE);
+        publishEvent(id, "u", Map.of("id", id, "workspace", row.get("workspace")), after);
+    }
+
+    void useConsecutiveVersions() {
+        versionStep = 1;
+    }
+
+    /** Delivers a delayed copy of each matching operation that a fault has kept from the cluster. */
+    void deliverDelayedOperations(Predicate<WriteOperation> predicate) {
+        client.writeBatch(unforwardedOperations.stream().filter(predicate).toList());
+        unforwardedOperations.clear();
+    }
+
     void deleteRow(int id) {
         Map<String, Object> before = rowsById.remove(id);
         if (before != null) {
+            // The delete has the row's version plus 1, which no later change may have.
+            lastVersion += 2 - versionStep;
             publishEvent(id, "d", before, null);
         }
     }
@@ -168,6 +213,7 @@ final class SinkSimulation implements AutoCloseable {
         workers[workerIndex].assignPartitions(crashed.getAssignment());
     }
 
+    /** The page of an invalid row need only be restricted. */
     void assertPagesEqualRows(int... workspaceIndexes) {
         for (int workspaceIndex : workspaceIndexes) {
             Map<String, List<?>> pages = listPages(workspaceIndex).stream()
@@ -175,6 +221,13 @@ final class SinkSimulation implements AutoCloseable {
                             Collectors.toMap(DocumentRecord::documentId, page -> List.of(page.text(), page.readers())));
             Map<String, List<?>> rows = new HashMap<>();
             listRows(workspaceIndex).forEach((id, row) -> rows.put(id, List.of(row.get("text"), row.get("readers"))));
+            listRows(workspaceIndex).forEach((id, row) -> {
+                if (row.get("readers").equals(INVALID_READERS)) {
+                    rows.remove(id);
+                    pages.remove(id);
+                }
+            });
+            assertPagesAreRestricted(workspaceIndex);
             assertThat(pages)
                     .as("the pages of workspaceIndex=%d", workspaceIndex)
                     .isEqualTo(rows);
@@ -207,7 +260,7 @@ final class SinkSimulation implements AutoCloseable {
         Arrays.stream(workers).forEach(WorkerModel::stopTask);
     }
 
-    private List<DocumentRecord> listPages(int workspaceIndex) {
+    List<DocumentRecord> listPages(int workspaceIndex) {
         return client.listRecords(workspacePrefix + workspaceIndex, 1000, null).records().stream()
                 .filter(record -> !record.deleted())
                 .toList();
@@ -266,6 +319,9 @@ final class SinkSimulation implements AutoCloseable {
             assertThat(getDeletedVersion.applyAsLong(operations.get(index).workspaceId()))
                     .isZero();
             BatchResult result = forwarded.get(index) ? results.next() : null;
+            if (result == null) {
+                unforwardedOperations.add(operations.get(index));
+            }
             injected.add(
                     faults.get(index) == Fault.NONE ? result : faults.get(index).createResult());
         }

@@ -1,5 +1,7 @@
 package com.worthwise.kafka;
 
+import static com.worthwise.kafka.SinkSimulation.INVALID_READERS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.client.WorthwiseClient;
@@ -11,10 +13,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SinkSimulationTest {
     private static final List<String> PUBLIC = List.of("*");
     private static final List<String> ANN = List.of("user:ann");
+    private static final List<String> BOB = List.of("user:bob");
     private static final long AMPLE_BYTES = 1 << 24;
 
     /** Holds about three records, and 55 evicted changes. */
@@ -89,6 +94,148 @@ class SinkSimulationTest {
             }
             run.pollWorkers(600);
             run.assertPagesEqualRows(0, 1, 2);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void invalidRowsAndDelayedRequestsPublishNoPage(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<List<String>> readerLists = List.of(PUBLIC, PUBLIC, ANN, BOB, INVALID_READERS);
+        try (SinkSimulation run = startRunWithInvalidRows(seed, AMPLE_BYTES)) {
+            if (seed % 2 == 1) {
+                run.useConsecutiveVersions();
+            }
+            for (int step = 0; step < 150; step++) {
+                int workerIndex = random.nextInt(SinkSimulation.WORKER_COUNT);
+                int id = random.nextInt(6);
+                List<String> readers = readerLists.get(random.nextInt(readerLists.size()));
+                switch (random.nextInt(24)) {
+                    case 0 -> run.rebalanceWorkers(random.nextBoolean(), random.nextInt(4) == 0);
+                    case 1 -> run.crashWorker(workerIndex);
+                    case 2 -> run.repeatEvents(random.nextInt(12));
+                    case 3 -> run.deliverDelayedOperations(_ -> random.nextInt(8) == 0);
+                    case 4, 5 -> run.getWorker(workerIndex).commitOffsets();
+                    case 6, 7 -> run.setFault(id % 2, Fault.values()[random.nextInt(Fault.values().length)]);
+                    case 8, 9 -> run.setFault(id % 2, Fault.QUOTA);
+                    case 10 -> run.deleteRow(id);
+                    case 11, 12, 13 -> run.patchRow(id, readers);
+                    case 14, 15, 16, 17, 18 -> run.putRow(id, id % 2, readers);
+                    default -> run.pollWorkers(1 + random.nextInt(3));
+                }
+            }
+            run.setFault(0, Fault.QUOTA);
+            run.setFault(1, Fault.NONE);
+            run.pollWorkers(100);
+            run.deliverDelayedOperations(_ -> random.nextInt(4) == 0);
+            run.pollWorkers(20);
+            run.assertPagesAreRestricted(0);
+            run.assertPagesEqualRows(1);
+
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(600);
+            run.assertPagesEqualRows(0, 1);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    static Stream<Arguments> listStoredAndRowReaders() {
+        return Stream.of(ANN, INVALID_READERS)
+                .flatMap(readers -> Stream.of(PUBLIC, BOB, null).map(stored -> Arguments.of(stored, readers)));
+    }
+
+    @ParameterizedTest(name = "{index} {0}")
+    @MethodSource("listStoredAndRowReaders")
+    void delayedPutUndoesNoRestriction(List<String> storedReaders, List<String> rowReaders) {
+        try (SinkSimulation run = startRunWithInvalidRows(6, AMPLE_BYTES)) {
+            refusePublicPut(run, storedReaders);
+            run.setFault(0, Fault.OUTAGE);
+            run.putRow(0, 0, rowReaders);
+            run.pollWorkers(20);
+            run.getWorker(0).commitOffsets();
+            run.crashWorker(0);
+            run.setFault(0, Fault.QUOTA);
+            run.pollWorkers(40);
+
+            deliverPublicPuts(run);
+
+            // The text that only Bob could read has not become Ann's.
+            List<String> expected = PUBLIC.equals(storedReaders) && rowReaders.equals(ANN) ? ANN : List.of();
+            assertThat(run.listPages(0))
+                    .hasSize(storedReaders == null ? 0 : 1)
+                    .allSatisfy(page -> assertThat(page.readers()).isEqualTo(expected));
+            run.putRow(0, 0, BOB);
+            run.setFault(0, Fault.NONE);
+            run.crashWorker(0);
+            run.pollWorkers(400);
+            run.assertPagesEqualRows(0);
+        }
+    }
+
+    @Test
+    void waitingEditsKeepTheReadersOfARestrictedPage() {
+        try (SinkSimulation run = startRun(7, AMPLE_BYTES)) {
+            run.putRow(0, 0, ANN);
+            run.pollWorkers(20);
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(0, 3).forEach(_ -> run.putRow(0, 0, ANN));
+            run.pollWorkers(40);
+
+            assertThat(run.listPages(0).getFirst().readers()).isEqualTo(ANN);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitingPutUndoesNoRestrictionOfAnInvalidPatch(boolean pageExists) {
+        try (SinkSimulation run = startRunWithInvalidRows(8, AMPLE_BYTES)) {
+            refusePublicPut(run, pageExists ? PUBLIC : null);
+            run.patchRow(0, INVALID_READERS);
+            run.pollWorkers(20);
+            run.setFault(0, Fault.NONE);
+            for (int pollIndex = 0; pollIndex < 40; pollIndex++) {
+                run.pollWorkers(1);
+                run.assertPagesAreRestricted(0);
+            }
+
+            run.patchRow(0, ANN);
+            run.pollWorkers(20);
+            run.assertPagesEqualRows(0);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @Test
+    void invalidRowWithABackwardVersionRestrictsItsPageAndFailsTheTask() {
+        try (SinkSimulation run = startRunWithInvalidRows(9, AMPLE_BYTES)) {
+            IntStream.range(0, 10).forEach(_ -> run.putRow(0, 0, PUBLIC));
+            run.pollWorkers(20);
+            run.resetVersions();
+            run.putRow(0, 0, INVALID_READERS);
+
+            assertThatThrownBy(() -> run.pollWorkers(400)).hasMessageContaining("went backwards");
+            run.assertPagesAreRestricted(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replayedRecordWithTheVersionOfAFenceIsValid(boolean pageExists) {
+        try (SinkSimulation run = startRun(10, AMPLE_BYTES)) {
+            run.useConsecutiveVersions();
+            refusePublicPut(run, pageExists ? PUBLIC : null);
+            // These separate the two puts of row 0 by more than one batch.
+            IntStream.range(0, 10).forEach(_ -> run.repeatEvents(1));
+            run.putRow(0, 0, ANN);
+            run.pollWorkers(20);
+            deliverPublicPuts(run);
+            run.assertPagesAreRestricted(0);
+
+            run.setFault(0, Fault.NONE);
+            run.crashWorker(0);
+            run.pollWorkers(400);
+            run.assertPagesEqualRows(0);
             run.assertAllOffsetsAreCommitted();
         }
     }
@@ -198,7 +345,27 @@ class SinkSimulationTest {
     }
 
     private static SinkSimulation startRun(long seed, long maxPendingBytes) {
-        return new SinkSimulation(clusterFile, client, seed, maxPendingBytes);
+        return new SinkSimulation(clusterFile, client, seed, maxPendingBytes, false);
+    }
+
+    private static SinkSimulation startRunWithInvalidRows(long seed, long maxPendingBytes) {
+        return new SinkSimulation(clusterFile, client, seed, maxPendingBytes, true);
+    }
+
+    /** Leaves a public put of row 0 waiting for the quota. Its page has {@code storedReaders}, or is absent if that is null. */
+    private static void refusePublicPut(SinkSimulation run, List<String> storedReaders) {
+        if (storedReaders != null) {
+            run.putRow(0, 0, storedReaders);
+            run.pollWorkers(20);
+        }
+        run.setFault(0, Fault.QUOTA);
+        run.putRow(0, 0, PUBLIC);
+        run.pollWorkers(20);
+    }
+
+    private static void deliverPublicPuts(SinkSimulation run) {
+        run.deliverDelayedOperations(
+                operation -> PUBLIC.equals(operation.fields().readers()));
     }
 
     private static void changeRow(SinkSimulation run, SplittableRandom random) {
