@@ -56,3 +56,19 @@ been shown are in the [README](../README.md#known-issues).
 - A controller election happened seconds after a local cluster had become healthy.
 - By reading, the Kafka sink takes a pause of over 30 s in the middle of a replay for backward versions, and narrows those pages until their next change.
 - A new controller leader counts the backup's lag from its election while the bucket is down. That was seen, and has no test.
+
+## After the fixes to release 0.2.0
+
+Independent testers (models) left these without a script.
+
+- After a handover, `status` can name a partition without a leader as a critical problem until the new leader's next heartbeat. A rolling restart briefly showed `backup_failing`. The alerts wait longer.
+- A single node without its write-ahead log continues from its checkpoint after `recover --accept-data-loss`, although its backup is newer, and then backs that state up.
+- A backward clock step about as long as an earlier outage may shift `restore --at`.
+- `GET /v1/workspaces` showed the partial counts of a workspace that was being restored. `backup verify` skips `witness/`.
+- `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
+- An embedder that answers 429 with `Retry-After: 2` during one workspace's flood failed 15% of the others' searches, in one run.
+- During an outage, the sink's refused put for a reused ID may supersede the pending delete, so that the deleted text stays searchable.
+- The TypeScript client drops `NaN` and `Infinity` attributes, and a fractional `timeout_ms` gives 503 after 29 s. Python's records turn `-0` into `0`.
+- An import line with `"document_id":7.0` does not restrict page `7`. Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
+- `restrict` skips a deleted page, so a later put without `readers` revives the former list.
+- Recall above 100,000 chunks was 0.923 after [an overload](where-the-time-goes.md), from few samples. Two of 430 hybrid queries on real text had a recall below 0.5.

@@ -134,7 +134,7 @@ final class PartitionWriteQueue {
         } else {
             if (write.isRevocation()
                     && (write.isRetry()
-                            || holding
+                            || (holding && queuedBytes >= MAX_REQUEST_BYTES)
                             || encoding
                             || inFlightRequestCount >= MAX_IN_FLIGHT_REQUEST_COUNT)) {
                 revocations.addLast(write);

@@ -216,12 +216,17 @@ class AdminApiTest {
                 .toList();
     }
 
-    /** A new controller leader reports a node as "unknown", and its replicas as "starting", until their next report. */
+    /** A new controller leader reports a node as "unknown", and its replicas as "starting", until their next report. After a handover, a partition has no leader until the new one reports. */
     private JsonNode readSettledStatus(String query) {
         AtomicReference<JsonNode> status = new AtomicReference<>();
         Polling.waitUntil(Duration.ofSeconds(5), () -> {
             status.set(client.sendRequest("GET", "/v1/admin/cluster" + query).requireSuccess());
-            return Collections.disjoint(status.get().findValuesAsText("state"), List.of("unknown", "starting"));
+            return Collections.disjoint(status.get().findValuesAsText("state"), List.of("unknown", "starting"))
+                    && status.get()
+                            .path("shards")
+                            .valueStream()
+                            .noneMatch(shard -> shard.path("store").asText().equals("log")
+                                    && shard.path("leader").isNull());
         });
         return status.get();
     }

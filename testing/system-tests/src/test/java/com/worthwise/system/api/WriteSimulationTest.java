@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
@@ -102,6 +104,21 @@ class WriteSimulationTest {
                         .asBoolean())
                 .isFalse();
         assertThat(workspace.getDocument("page").getVersion()).isEqualTo(restoredVersion);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A request has no condition that tells a client's resend from an intended replay",
+            withExceptions = KnownFailure.class)
+    void clientsResendDoesNotUndoAnOverwritingRestore() {
+        String put = "{'text': 'second', 'readers': ['*'], 'source_version': 20}";
+        workspace.putDocument("page", put).requireSuccess();
+        long restoredVersion = overwritePage();
+
+        workspace.putDocument("page", put);
+
+        long version = workspace.getDocument("page").getVersion();
+        KnownFailure.runAssertion(() -> assertThat(version).isEqualTo(restoredVersion));
     }
 
     @Test
