@@ -420,19 +420,21 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 
 | Test | Change | Verdict |
 |---|---|---|
-| `ConsoleTest.staysHealthyWhile*` | Removed. It gave invented statuses to console code that is [gone](one-list-of-problems.md), and `ClusterProblemsTest` has its cases | Outdated, but weaker in one point. `ClusterProblemsTest` is told that a partition is new, so nothing tests that the controller detects it. Remedy: require no `partition_unavailable` throughout a simulated split |
-| `RealEmbedderTest.recallMatchesBruteForce` | A chunk's reference is the weighted sum of the parts that the server received, instead of the truncated whole. The warm-up repeats until the index is loaded. It is no longer expected to fail | [The old reference was wrong](bugs/real-model-scores-differ.md), and the limits are the same. But the new one accepts any needless division, which the manual allows, and takes its weights from the product's `ChunkDivision`. Remedy: compute the sum in the test |
+| `ConsoleTest.staysHealthyWhile*` | Removed. It gave invented statuses to console code that is [gone](one-list-of-problems.md), and `ClusterProblemsTest` has its cases | Outdated. It was weaker in one point: `ClusterProblemsTest` is told that a partition is new, so nothing tested that the controller detects it. `TopologyChangeTest.childOfASplitIsNoProblem*` was added for that |
+| `RealEmbedderTest.recallMatchesBruteForce` | A chunk's reference is the weighted sum of the parts that the server received, instead of the truncated whole. The warm-up repeats until the index is loaded. It is no longer expected to fail | [The old reference was wrong](bugs/real-model-scores-differ.md), and the limits are the same. The new one accepts any needless division, which the manual allows. It first took its weights from the product's `ChunkDivision`, so that a wrong weight cancelled out. The test now computes the sum itself |
 | `ConsoleTest.namesAFailingBackup*` | It breaks a real backup. The full disk is now a case of `ClusterProblemsTest` | Stricter: it also requires the cause, and health afterwards |
 | `LogServiceTest.forcedRecoveryDoesNotReuseLostVersions` | It waits 2 s before the follower crashes. `forcedRecoveryRepeatsAWrite*` has the former schedule | The old test required a write to keep its version on a follower that could not know of its commit, which is [the bug](recovery-fork.md). As strict: the assertions remain, and the former schedule must keep the write under a new version, at two more crash points |
 | `DiskFaultTest.recoversFromACorruptWalSegment` | Longer records moved one seed's flipped bit into the segment's header. It now flips bits until one is past the header | The old test was wrong, because damage to the header alone loses nothing and is not counted. As strict, with the same seeds. `WalDamageTest` covers the header |
 | `MembershipFaultsSimulationTest` | A drained node that starts with its old disk must [stay out](bugs/drain-forgets-its-node.md). It is then emptied, and joins | Outdated by an intended change. As strict: the node still runs beside the cluster with its old disk, and the cluster must still regain its redundancy |
 | `FloodSimulationTest.floodThroughOneGateway*`, case `delete` | Now `floodOfRevocations*`, because the throttle [no longer refuses deletes](bugs/revocations-refused-in-an-overload.md). The successes in the last 10 s are those of earlier requests | Outdated by an intended change. The load and both latency limits are the same, and no answered request of the first 5,000 may be refused. Nothing bounds the wait of a flooding workspace's own deletes, which is that fix's recorded cost |
+| `AdminApiTest.readSettledStatus` | Within the same 5 s, it also waits until every partition has a leader | The old test was wrong: after a handover, the status has no leader until the new one reports. The assertions are the same |
 | `RecoveryTest.rebuildsReplicaWhenRead*` of the stores | Its request has a chunk hash. One without it stands for a page without text, and no longer reads the disk | Outdated. As strict |
 | `RetryQueueTest.everyVectorIsExactOnce*`, `ScriptedEmbedder`, the fake embedder | The embedder may also receive the [substitute of an excerpt](bugs/text-of-only-a-refused-character.md), which counts as an excerpt | Outdated. As strict: only `ping` with up to six digits is exempt, and every other input must be part of a chunk |
 | `SinkTaskTest.backwardVersionRestrictsThePageAndFailsTheTask` | The idle case answers the task's probes, because time alone is no longer proof. The second row is committed 1 ms after the first | Outdated. The assertions are the same. The idle case has 34 s instead of 31 s, for the probes |
 | `SinkTaskTest.refusedPutRestrictsThePage*` | The task retries itself, so the test requires the held offset instead of an exception | Outdated. As strict about the page and stricter about the offset, although it no longer sees the code `backlog_full` |
 | `SinkTaskTest.omittedTextIsKept` | An update without the former row, instead of an insert | The old test was wrong: Debezium omits no text in a plain insert. The assertion is the same |
 | `SinkTaskTest.invalidRecordFailsATaskWithoutADeadLetterQueue` | The offset must not be committed | Stricter |
+| `SinkSimulation` | It can also publish invalid rows, whose pages need only be restricted | As strict: the earlier runs have no such rows, and keep their seeds and versions |
 | `ImportSourceTest.deletionCancelsTheLines*` | Its deletion has `deleted_version`, which that line [now needs](bugs/delete-without-an-id-deletes-the-workspace.md) beside a feed | Outdated. As strict, and a new test requires the refusal of the former line |
 | `BackupTest.restoredClusterRefuses*` | The export has one more line, for the tombstone that it used to omit | The old test asserted the bug. As strict |
 | `ClusterOperator.waitUntilHealthy`, `MembershipFaults`, `Resize`, `TopologyChangeTest`, `UnreachableNodeTest` | They call `isEveryReplicaServing` instead of `isHealthy` | As strict: that is the former `isHealthy`, unchanged |
