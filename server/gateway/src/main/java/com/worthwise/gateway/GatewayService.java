@@ -129,7 +129,9 @@ public final class GatewayService implements RoleService, HttpHandler {
             permissions.requireScope(route.scope());
             String workspaceId = route.extractWorkspaceId(path);
             if (workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
-                routes.getReceivingPool(route, head.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, Integer.MAX_VALUE))
+                // A body without a length counts as small until its second screening.
+                int assumedLength = memory.hasTenant() ? Integer.MAX_VALUE : 0;
+                routes.getReceivingPool(route, head.headers().getInt(HttpHeaderNames.CONTENT_LENGTH, assumedLength))
                         .assignKey(memory, permissions);
             } else {
                 permissions.requireWorkspace(workspaceId);

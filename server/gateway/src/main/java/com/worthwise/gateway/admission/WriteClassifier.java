@@ -3,12 +3,13 @@ package com.worthwise.gateway.admission;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.worthwise.runtime.http.HttpHandler;
 import java.io.IOException;
 
 /** Tells from its body whether a write revokes access, before it is admitted. It validates nothing, and keeps no value. */
 public final class WriteClassifier {
     /** A network thread scans no larger body. */
-    public static final int MAX_BODY_BYTES = 64 << 10;
+    public static final int MAX_BODY_BYTES = HttpHandler.MAX_SMALL_BODY_BYTES;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * to a request's memory before it returns, or the connection stays anonymous and can be evicted. */
 @FunctionalInterface
 public interface HttpHandler {
+    /** A request without a {@code Content-Length} is screened a second time when its decoded body exceeds this size. */
+    int MAX_SMALL_BODY_BYTES = 64 << 10;
+
     /** The server answers a larger body with status 413, without calling the handler. */
     int MAX_BODY_BYTES = 32 << 20;
 

@@ -338,6 +338,12 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         boolean skipsScreening =
                 content instanceof LastHttpContent && (byteCount == 0 || exchange.memory.canGrow(byteCount));
         HttpResponse refusal = exchange.screened || skipsScreening ? null : screenRequest(exchange, 0);
+        if (refusal == null
+                && receivedBodyBytes > HttpHandler.MAX_SMALL_BODY_BYTES
+                && receivedBodyBytes - byteCount <= HttpHandler.MAX_SMALL_BODY_BYTES
+                && !HttpUtil.isContentLengthSet(exchange.head)) {
+            refusal = screenRequest(exchange, 0);
+        }
         if (refusal != null || byteCount == 0) {
             return refusal;
         }

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteRequest;
+import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.system.simulation.SimulatedCluster;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +50,25 @@ class RevocationSimulationTest {
                 .requireProblem(429, "overloaded");
         assertRestrictionsSucceed();
         assertDeletesSucceed();
+    }
+
+    @Test
+    void batchWithoutALengthHasAReserveUntilItsSecondScreening() {
+        FairPool pool = api.getGateway().getMemoryPool();
+        pool.openLease().setAmount(pool.getCapacity());
+        FairPool.Lease memory = pool.openLease();
+        HttpRequest head = new HttpRequest(
+                "POST",
+                "/v1/batch",
+                new DefaultHttpHeaders().add("authorization", "Bearer " + SimulatedCluster.API_KEY),
+                new byte[0],
+                memory);
+
+        assertThat(api.getGateway().screenRequest(head)).isNull();
+        assertThat(memory.tryGrow(HttpHandler.MAX_SMALL_BODY_BYTES)).isTrue();
+        assertThat(api.getGateway().screenRequest(head))
+                .extracting(HttpResponse::status)
+                .isEqualTo(429);
     }
 
     @Test
