@@ -18,4 +18,4 @@
 
 **Test.** `QueryFloodSimulationTest`.
 
-**Cost.** During a flood, every search waits at least 700 ms for its embedding, so one with a shorter `timeout_ms` still fails. If the latency exceeds the target without an overload, a gateway runs only 16 queries beyond each workspace's two, and a busy workspace gets 429. Hundreds of workspaces that overload the embedder together are not limited.
+**Cost.** During a flood, every search waits at least 700 ms for its embedding, so one with a shorter `timeout_ms` still fails. If the latency exceeds the target without an overload, a gateway runs only 16 queries beyond each workspace's two, and a busy workspace gets 429. Hundreds of workspaces that overload the embedder together are not limited. Later fixes: [bursts](query-burst-refused-without-saturation.md) and [long queries](flood-of-long-queries.md).

@@ -82,8 +82,8 @@ public final class GatewayService implements RoleService, HttpHandler {
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
         limiter = new WorkspaceLimiter(context, broadcast);
         usage = new UsageRecorder(context.meter());
-        floodGate = new FloodGate(context, broadcast);
         routes = new RouteTable(context, embedders, directory, metrics, broadcast, limiter);
+        floodGate = new FloodGate(context, broadcast, routes::countWorkspacesThrottledAtEmbedders);
     }
 
     @Override

@@ -154,6 +154,10 @@ final class RouteTable {
                         List.of(putPool, updatePool, restrictionPool, deletePool, readPool), workspaceId);
     }
 
+    int countWorkspacesThrottledAtEmbedders() {
+        return search.countThrottledWorkspaces();
+    }
+
     ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {
         return new ForwardedSearchHandler(search, readPool, memoryPool);
     }

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ public final class FloodGate {
     /** The requests of one kind and one workspace. */
     public record Flow(String workspaceId, RequestKind kind) {}
 
-    public FloodGate(NodeContext context, NodeBroadcast broadcast) {
+    /** {@code embedderFlowCount} supplies the flows that query embedders throttle, which the gauge includes. */
+    public FloodGate(NodeContext context, NodeBroadcast broadcast, IntSupplier embedderFlowCount) {
         clock = context.environment().getClock();
         timer = context.environment().getTimer();
         this.broadcast = broadcast;
@@ -63,9 +65,10 @@ public final class FloodGate {
         monitor = meter.getContention();
         Gauge.builder(
                         "worthwise.gateway.throttled.flows",
-                        () -> queuesByFlow.values().stream()
-                                .filter(FloodQueue::isLimited)
-                                .count())
+                        () -> embedderFlowCount.getAsInt()
+                                + queuesByFlow.values().stream()
+                                        .filter(FloodQueue::isLimited)
+                                        .count())
                 .description(
                         "Pairs of a workspace and a kind of request that are limited because they delay other workspaces")
                 .register(context.environment().getMeterRegistry());

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
- * input cannot fail the others twice. An {@link EmbeddingQueue} decides which queries start. One that it refuses, or has not
- * started within a third of its time, gets 429.
+ * input cannot fail the others twice. An {@link EmbeddingQueue} decides which queries start. One that it refuses
+ * gets 429.
  *
  * <p>A server that refuses one query can answer as one that is down. So a query counts as refused only after several rounds, in
  * which round {@code r} has {@code r} failures of the query and then {@code r} successes of an excerpt of it. A server that fails at
@@ -36,9 +37,16 @@ import org.slf4j.LoggerFactory;
 final class QueryEmbedder {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryEmbedder.class);
     private static final long LOG_INTERVAL_MILLIS = 10_000;
+
+    /** A workspace counts as throttled for this long after a refusal. */
+    private static final long THROTTLED_MILLIS = 2000;
+
     private static final int MAX_CONCURRENT_CALL_COUNT = 64;
     /** Below this many running calls, a query waits for no others. So batches grow with the load, and need no timer. */
     private static final int MAX_UNDELAYED_CALL_COUNT = 4;
+
+    /** A waiting query can start or be refused by its age alone, so the queue is checked at this interval. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private static final long FIRST_RETRY_DELAY_MILLIS = 5;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
@@ -53,13 +61,16 @@ final class QueryEmbedder {
     private final EventLoop timer;
     private final CheckTimer checkTimer;
     private final LingerPolicy trigger;
-    private final EmbeddingQueue<Query> queue =
-            new EmbeddingQueue<>(query -> query.workspaceKey, query -> query.arrivalMillis);
+    private final EmbeddingQueue<Query> queue = new EmbeddingQueue<>();
     private final Deque<Query> retries = new ArrayDeque<>();
+    /** The time of each throttled workspace's latest refusal, oldest first. */
+    private final LinkedHashMap<ByteString, Long> refusalMillisByWorkspace = new LinkedHashMap<>();
+
     private int runningCallCount;
+    private boolean pollScheduled;
     private long lastLogMillis = Long.MIN_VALUE;
 
-    private static final class Query {
+    private static final class Query implements EmbeddingQueue.Entry {
         final ByteString workspaceKey;
         final long arrivalMillis;
         final long deadlineMillis;
@@ -79,6 +90,26 @@ final class QueryEmbedder {
             this.deadlineMillis = deadlineMillis;
             this.trace = trace;
             this.text = text;
+        }
+
+        @Override
+        public ByteString getWorkspaceKey() {
+            return workspaceKey;
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return text.size();
+        }
+
+        @Override
+        public long getArrivalMillis() {
+            return arrivalMillis;
+        }
+
+        @Override
+        public long getTimeoutMillis() {
+            return deadlineMillis - arrivalMillis;
         }
 
         ByteString getNextInput() {
@@ -122,6 +153,18 @@ final class QueryEmbedder {
         return query.vector;
     }
 
+    synchronized int countThrottledWorkspaces() {
+        expireRefusals(clock.getMonotonicMillis());
+        return refusalMillisByWorkspace.size();
+    }
+
+    private void expireRefusals(long nowMillis) {
+        while (!refusalMillisByWorkspace.isEmpty()
+                && refusalMillisByWorkspace.sequencedValues().getFirst() <= nowMillis - THROTTLED_MILLIS) {
+            refusalMillisByWorkspace.pollFirstEntry();
+        }
+    }
+
     private synchronized void removeWaitingQuery(Query query) {
         queue.removeQuery(query);
     }
@@ -129,6 +172,8 @@ final class QueryEmbedder {
     private void refuseQuery(Query query) {
         long nowMillis = clock.getMonotonicMillis();
         synchronized (this) {
+            expireRefusals(nowMillis);
+            refusalMillisByWorkspace.putLast(query.workspaceKey, nowMillis);
             if (lastLogMillis <= nowMillis - LOG_INTERVAL_MILLIS) {
                 lastLogMillis = nowMillis;
                 LOGGER.info(
@@ -173,12 +218,24 @@ final class QueryEmbedder {
             sendBatch(batch);
         }
         removeOverdueQueries().forEach(this::refuseQuery);
+        schedulePoll();
+    }
+
+    private synchronized void schedulePoll() {
+        if (pollScheduled || queue.isEmpty()) {
+            return;
+        }
+        pollScheduled = true;
+        timer.schedule(POLL_INTERVAL, () -> {
+            synchronized (this) {
+                pollScheduled = false;
+            }
+            flushQueue();
+        });
     }
 
     private synchronized List<Query> removeOverdueQueries() {
-        long nowMillis = clock.getMonotonicMillis();
-        return queue.removeOverdueQueries(
-                query -> 2 * (nowMillis - query.arrivalMillis) > query.deadlineMillis - nowMillis, nowMillis);
+        return queue.removeOverdueQueries(clock.getMonotonicMillis());
     }
 
     private synchronized List<Query> takeBatch() {
@@ -202,21 +259,26 @@ final class QueryEmbedder {
             if (query == null || (!batch.isEmpty() && sizeBytes + query.text.size() > embedder.getMaxBatchBytes())) {
                 break;
             }
-            batch.add(queue.startNext());
+            batch.add(queue.startNext(nowMillis));
             sizeBytes += query.text.size();
         }
         return batch;
     }
 
     private void sendBatch(List<Query> batch) {
-        long startMillis = clock.getMonotonicMillis();
+        EmbeddingQueue.Call call;
+        synchronized (this) {
+            call = queue.describeCall(batch, clock.getMonotonicMillis());
+        }
         embedder.embedTexts(batch.stream().map(Query::getNextInput).toList(), createTraceHeaders(batch))
                 .whenComplete((vectors, failure) -> {
                     synchronized (this) {
                         runningCallCount--;
                         if (failure == null) {
-                            long nowMillis = clock.getMonotonicMillis();
-                            queue.recordAnswer(batch.size(), nowMillis - startMillis, nowMillis);
+                            queue.recordAnswer(call, clock.getMonotonicMillis());
+                        } else if (Futures.unwrapFailure(failure) instanceof EmbeddingException exception
+                                && exception.getKind() == EmbeddingException.Kind.RETRYABLE) {
+                            queue.recordCongestion(clock.getMonotonicMillis());
                         }
                     }
                     for (int index = 0; index < batch.size(); index++) {

@@ -57,6 +57,12 @@ final class QueryModels implements ControllerLink.Participant {
                         new QueryEmbedder(context.environment(), embedder, queryLinger, context.checkTimer()))));
     }
 
+    int countThrottledWorkspaces() {
+        return modelsByEmbedder.values().stream()
+                .mapToInt(model -> model.queryEmbedder().countThrottledWorkspaces())
+                .sum();
+    }
+
     int getMaxDimensions() {
         return maxDimensions;
     }

@@ -83,6 +83,11 @@ public final class SearchApi {
         explainer = new DocumentExplainer(context, logSource);
     }
 
+    /** Returns the number of workspaces that a query embedder is throttling. */
+    public int countThrottledWorkspaces() {
+        return models.countThrottledWorkspaces();
+    }
+
     /** Returns a reader that shares this instance's knowledge of replicas. */
     public FreshnessReader createFreshnessReader() {
         return new FreshnessReader(context);
