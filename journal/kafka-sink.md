@@ -80,6 +80,9 @@ An invalid patch behind a waiting put is fenced at its own version, so that the 
 
 A replayed record can have the version of a fence, and conflicts. Such a fence has no readers, so a probe repeats it exactly and gets 200. The record then waits for its successor, like any stale one.
 
+**What failed.** At first, the invalid patch of an absent page kept its record in memory until the put before it had applied. With scarce memory, one of 100 seeds showed that the task then
+stopped reading. Moving the patch to a retry queue, where it can be evicted, failed three seeds, two of them with a page that was too public. Now it is reported at once, and only its fence stays pending.
+
 **Cost.** A write key cannot read a page's readers, so a fence keeps the row's readers only if the page was public and no record can have the fence's version. Otherwise nobody finds the page until its
 change applies. An evicted earlier write counts as more public. An invalid record takes two requests instead of one, and a fenced change three, all in batches. Changes that apply take no more than before.
 

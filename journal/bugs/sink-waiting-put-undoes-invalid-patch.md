@@ -6,8 +6,8 @@
 
 **Cause:** A patch does not replace the put before it, and its `restrict` stored no source version.
 
-**Fix:** The invalid patch [fences](../kafka-sink.md#fences) the readers at its own version, so the put writes only the other fields. If the page is absent, the patch stays pending until the put has created it.
+**Fix:** The invalid patch [fences](../kafka-sink.md#fences) the readers at its own version, so the put writes only the other fields. If the page is absent, the fence stays pending until the put has created it.
 
-**Test:** `SinkSimulationTest.waitingPutUndoesNoRestrictionOfAnInvalidPatch` and the seeded `invalidRowsAndDelayedRequestsPublishNoPage`.
+**Test:** `SinkSimulationTest.waitingPutUndoesNoRestrictionOfAnInvalidPatch`, `invalidPatchesBehindWaitingPutsDelayNoOtherWorkspace` and the seeded `invalidRowsAndDelayedRequestsPublishNoPage`.
 
-**Cost:** The invalid patch of an absent page is reported only after that put.
+**Cost:** That fence is probed once a second while the put waits.

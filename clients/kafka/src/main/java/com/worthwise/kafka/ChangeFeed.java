@@ -184,7 +184,7 @@ final class ChangeFeed {
             PendingChange entry = pending.findChange(change.page(), patch);
             if (entry != null && !isNewer(entry, change)) {
                 pending.removeChange(entry);
-                if (entry.error != null) {
+                if (entry.error != null && !entry.reported) {
                     LOGGER.warn(
                             "a later record replaces the invalid {}: {}",
                             PageChange.describeRecord(entry.getChange().origin().record()),
@@ -254,23 +254,33 @@ final class ChangeFeed {
         List<Outcome> outcomes = restrictor.restrictPages(entries);
         for (int index = 0; index < entries.size(); index++) {
             PendingChange entry = entries.get(index);
+            if (restrictor.awaitsPage(entry, outcomes.get(index)) && !entry.reported) {
+                // The page is absent. Its put can wait without a limit, so only the fence may stay in memory.
+                reportInvalidChange(entry);
+                pending.discardContent(entry);
+            }
             if (needsRetry(outcomes.get(index))) {
                 restrictionRetryMillis = monotonicMillis.getAsLong() + RetryQueue.MAX_DELAY_MILLIS;
                 continue;
             }
             pending.markRestricted(entry);
-            if (entry.error != null) {
-                SinkRecord record = entry.getChange().origin().record();
-                invalidRecordHandler.accept(
-                        record,
-                        new DataException("restricted the page instead of applying " + PageChange.describeRecord(record)
-                                + ": " + entry.error));
-            }
+            reportInvalidChange(entry);
             if (entry.queue == null) {
                 pending.removeChange(entry);
             }
         }
         return outcomes;
+    }
+
+    private void reportInvalidChange(PendingChange entry) {
+        if (entry.error != null && !entry.reported) {
+            SinkRecord record = entry.getChange().origin().record();
+            invalidRecordHandler.accept(
+                    record,
+                    new DataException("restricted the page instead of applying " + PageChange.describeRecord(record)
+                            + ": " + entry.error));
+            entry.reported = true;
+        }
     }
 
     /** A patch finds no page while the put before it is pending. */

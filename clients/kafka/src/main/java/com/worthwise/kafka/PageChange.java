@@ -37,6 +37,20 @@ record PageChange(
                 + record.originalKafkaOffset();
     }
 
+    /** Returns an invalid copy that has no readers, and only the position of its record. */
+    PageChange withoutContent() {
+        TopicPartition partition = getPartition();
+        SinkRecord position =
+                new SinkRecord(partition.topic(), partition.partition(), null, null, null, null, getOffset());
+        return new PageChange(
+                new Origin(position, origin.sourceTimeMillis(), origin.keyedByDocument()),
+                page,
+                version,
+                List.of(),
+                null,
+                "the content is discarded");
+    }
+
     TopicPartition getPartition() {
         return getPartition(origin.record());
     }

@@ -49,6 +49,12 @@ final class PageRestrictor {
                 .toList();
     }
 
+    /** Returns true if {@code outcome} means that the fence of an invalid patch waits for a put to create its page. */
+    boolean awaitsPage(PendingChange entry, Outcome outcome) {
+        StoredPage stored = outcome.storedPage();
+        return entry.error != null && stored != null && !stored.isLive() && followsWaitingPut(entry);
+    }
+
     /** A probe is a fence that cannot apply. It gets {@link Verdict#APPLIED} only if the page has that very fence. */
     private Map<PendingChange, Outcome> probePages(List<PendingChange> entries) {
         Map<PendingChange, Outcome> probes =

@@ -19,7 +19,7 @@ final class PendingChange {
     final TopicPartition partition;
     final long offset;
     final @Nullable Long version;
-    final long sizeBytes;
+    long sizeBytes;
 
     /** Null while it is evicted, in which case only the topic has it. */
     @Nullable
@@ -32,6 +32,8 @@ final class PendingChange {
     /** Why the record is invalid. It is reported once its page is restricted. */
     @Nullable
     String error;
+
+    boolean reported;
 
     /** The log has another operation with this change's source version. */
     boolean conflicts;

@@ -116,6 +116,15 @@ final class PendingChanges {
         return selected;
     }
 
+    /** Keeps of the reported change {@code pending} only what restricts its page to nobody. It then counts like an evicted one. */
+    void discardContent(PendingChange pending) {
+        PageChange change = pending.getChange().withoutContent();
+        pending.change = change;
+        pending.restriction = change.createRestriction();
+        loadedBytes -= pending.sizeBytes;
+        pending.sizeBytes = 0;
+    }
+
     void markRestricted(PendingChange pending) {
         if (pending.needsFence()) {
             pending.predecessors = null;

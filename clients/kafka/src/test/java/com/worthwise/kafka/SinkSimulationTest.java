@@ -103,7 +103,7 @@ class SinkSimulationTest {
     void invalidRowsAndDelayedRequestsPublishNoPage(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<List<String>> readerLists = List.of(PUBLIC, PUBLIC, ANN, BOB, INVALID_READERS);
-        try (SinkSimulation run = startRunWithInvalidRows(seed, AMPLE_BYTES)) {
+        try (SinkSimulation run = startRunWithInvalidRows(seed, seed % 4 < 2 ? AMPLE_BYTES : SCARCE_BYTES)) {
             if (seed % 2 == 1) {
                 run.useConsecutiveVersions();
             }
@@ -201,6 +201,24 @@ class SinkSimulationTest {
 
             run.patchRow(0, ANN);
             run.pollWorkers(20);
+            run.assertPagesEqualRows(0);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @Test
+    void invalidPatchesBehindWaitingPutsDelayNoOtherWorkspace() {
+        try (SinkSimulation run = startRunWithInvalidRows(11, SCARCE_BYTES)) {
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(0, 12).forEach(id -> run.putRow(id, 0, PUBLIC));
+            IntStream.range(0, 12).forEach(id -> run.patchRow(id, INVALID_READERS));
+            run.pollWorkers(40);
+            IntStream.range(12, 16).forEach(id -> run.putRow(id, 1, ANN));
+            run.pollWorkers(100);
+            run.assertPagesEqualRows(1);
+
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(600);
             run.assertPagesEqualRows(0);
             run.assertAllOffsetsAreCommitted();
         }
