@@ -270,6 +270,7 @@ final class FakeCluster {
                         .addSplitKeys(ClusterModel.findMiddleKey(request.getRange()))
                         .build());
         registerHandler(node, StoreMethods.VERIFY_REPLICA, request -> verifier.apply(address, request));
+        registerHandler(node, LogMethods.VERIFY_PARTITION, _ -> VerifyReplicaResponse.getDefaultInstance());
     }
 
     private ClusterModel.Partition getLedPartition(String address, long partitionId) {
