@@ -61,7 +61,16 @@ public final class Keys {
 
     /** Returns the hash of the document ID in {@code key}, which starts with a document key. */
     public static long getDocumentHash(ByteString key) {
-        return key.substring(getWorkspaceKey(key).size()).asReadOnlyByteBuffer().getLong();
+        return readLong(key, getSegmentEnd(key, 0));
+    }
+
+    /** Returns the 8 big-endian bytes at {@code offset}, without allocating a view of {@code bytes}. */
+    public static long readLong(ByteString bytes, int offset) {
+        long value = 0;
+        for (int index = offset; index < offset + Long.BYTES; index++) {
+            value = value << Byte.SIZE | (bytes.byteAt(index) & 0xFF);
+        }
+        return value;
     }
 
     public static String getWorkspaceId(ByteString key) {
@@ -69,10 +78,13 @@ public final class Keys {
     }
 
     public static String getDocumentId(ByteString documentKey) {
+        return getDocumentIdBytes(documentKey).toStringUtf8();
+    }
+
+    /** Returns the document ID in UTF-8. It shares the bytes of {@code documentKey}. */
+    public static ByteString getDocumentIdBytes(ByteString documentKey) {
         int start = getSegmentEnd(documentKey, 0);
-        return documentKey
-                .substring(start + SEGMENT_HEADER_BYTES, getSegmentEnd(documentKey, start))
-                .toStringUtf8();
+        return documentKey.substring(start + SEGMENT_HEADER_BYTES, getSegmentEnd(documentKey, start));
     }
 
     /** Returns the range of {@code prefix} and all keys that start with it, such as those of one workspace. */

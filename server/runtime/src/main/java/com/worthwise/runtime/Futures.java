@@ -1,6 +1,7 @@
 package com.worthwise.runtime;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +42,9 @@ public final class Futures {
 
     /** Returns the results in order once all {@code futures} have completed, or one of their failures. */
     public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+        if (futures.size() == 1) {
+            return futures.getFirst().thenApply(Collections::singletonList);
+        }
         return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }

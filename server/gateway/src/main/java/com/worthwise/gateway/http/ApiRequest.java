@@ -33,6 +33,7 @@ public final class ApiRequest {
     private final Map<String, String> parameters = new HashMap<>();
     private final RequestTiming timing = new RequestTiming();
     private @Nullable AuditFields auditFields;
+    private @Nullable ByteString workspaceKey;
     private RequestTrace trace;
     private @Nullable Admission admission;
 
@@ -116,7 +117,10 @@ public final class ApiRequest {
     }
 
     public ByteString createWorkspaceKey() {
-        return Keys.createWorkspaceKey(getPathParameter("workspace_id"));
+        if (workspaceKey == null) {
+            workspaceKey = Keys.createWorkspaceKey(getPathParameter("workspace_id"));
+        }
+        return workspaceKey;
     }
 
     public ByteString createDocumentKey() {

@@ -1,10 +1,12 @@
 package com.worthwise.gateway.http;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The output of one thread's JSON generators. Its first segment is reused, because writing to new memory misses the CPU's
  * caches. Further segments are charged to the request before they are allocated.
  */
-final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
+public final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
     private static final int SEGMENT_BYTES = 128 << 10;
     private static final int UNESCAPED_BYTES = 16 << 10;
+
+    private static final int MAX_NUMBER_BYTES = 20;
+    private static final int HEX_DIGIT_BITS = 4;
 
     private final BufferRecycler recycler = new BufferRecycler();
     private final byte[] bytes = new byte[SEGMENT_BYTES];
@@ -22,6 +27,8 @@ final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
     private final List<byte[]> fullSegments = new ArrayList<>();
     private @Nullable Admission admission;
     private int length;
+
+    JsonBuffer() {}
 
     @Override
     public BufferRecycler bufferRecycler() {
@@ -50,8 +57,28 @@ final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
         this.admission = admission;
     }
 
+    /** Appends {@code json} as it is. */
+    public JsonBuffer append(byte[] json) {
+        write(json, 0, json.length);
+        return this;
+    }
+
+    public void appendNumber(long value) {
+        ensureSpace(MAX_NUMBER_BYTES);
+        length = NumberOutput.outputLong(value, bytes, length);
+    }
+
+    /** Appends the 16 hexadecimal digits of {@code value}, without quotes. */
+    public JsonBuffer appendHex(long value) {
+        ensureSpace(2 * Long.BYTES);
+        for (int shift = Long.SIZE - HEX_DIGIT_BITS; shift >= 0; shift -= HEX_DIGIT_BITS) {
+            bytes[length++] = (byte) HexFormat.of().toLowHexDigit((int) (value >>> shift));
+        }
+        return this;
+    }
+
     /** Appends {@code utf8} as a JSON string, with its quotes. */
-    void appendString(ByteString utf8) {
+    public void appendString(ByteString utf8) {
         write('"');
         for (int start = 0; start < utf8.size(); start += UNESCAPED_BYTES) {
             appendEscaped(

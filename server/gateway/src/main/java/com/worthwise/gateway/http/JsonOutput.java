@@ -80,11 +80,16 @@ public final class JsonOutput {
     }
 
     public static void writeTextField(JsonGenerator json, String name, ByteString utf8) throws IOException {
+        startField(json, name).appendString(utf8);
+    }
+
+    /** Returns the buffer to which the caller must append the field's value, and may append further fields, before it uses {@code json} again. */
+    public static JsonBuffer startField(JsonGenerator json, String name) throws IOException {
         json.writeFieldName(name);
         // The generator writes the separator, and then the value bypasses it.
         json.writeRawValue("");
         json.flush();
-        ((JsonBuffer) json.getOutputTarget()).appendString(utf8);
+        return (JsonBuffer) json.getOutputTarget();
     }
 
     public static void writeStringsField(JsonGenerator json, String name, List<String> values) throws IOException {

@@ -171,22 +171,41 @@ final class CandidateJoin {
                         checkVersions(newDocuments),
                         readMetadata(newDocuments, readDeadlineMillis, false),
                         readTexts(selectItems(chunks, ChunkState::needsText), readDeadlineMillis, false))
-                .thenCompose(_ ->
-                        readMetadata(selectItems(newDocuments, DocumentState::isLagging), getLagDeadlineMillis(), true))
                 .thenCompose(_ -> {
-                    newDocuments.forEach(this::pinMetadata);
-                    chunks.forEach(CandidateJoin::locateChunk);
-                    return readTexts(selectItems(chunks, ChunkState::isLagging), getLagDeadlineMillis(), true);
-                })
-                .thenApply(_ -> {
-                    List<Hit> hits = new ArrayList<>(chunks.size());
-                    chunks.forEach(chunk -> decideChunk(chunk, hits));
-                    memory.settleMetadata(newDocuments.size(), sumRowBytes(newDocuments));
-                    if (laterRound) {
-                        hits.replaceAll(Hit::copyText);
-                    }
-                    return hits;
+                    List<DocumentState> lagging = selectItems(newDocuments, DocumentState::isLagging);
+                    return lagging.isEmpty()
+                            ? finishJoin(newDocuments, chunks, laterRound)
+                            : readMetadata(lagging, getLagDeadlineMillis(), true)
+                                    .thenCompose(_ -> finishJoin(newDocuments, chunks, laterRound));
                 });
+    }
+
+    /** Pins the rows, and waits for the text replicas that are behind them. */
+    private CompletableFuture<List<Hit>> finishJoin(
+            List<DocumentState> newDocuments, List<ChunkState> chunks, boolean laterRound) {
+        for (DocumentState document : newDocuments) {
+            pinMetadata(document);
+        }
+        for (ChunkState chunk : chunks) {
+            locateChunk(chunk);
+        }
+        List<ChunkState> lagging = selectItems(chunks, ChunkState::isLagging);
+        return lagging.isEmpty()
+                ? CompletableFuture.completedFuture(collectHits(newDocuments, chunks, laterRound))
+                : readTexts(lagging, getLagDeadlineMillis(), true)
+                        .thenApply(_ -> collectHits(newDocuments, chunks, laterRound));
+    }
+
+    private List<Hit> collectHits(List<DocumentState> newDocuments, List<ChunkState> chunks, boolean laterRound) {
+        List<Hit> hits = new ArrayList<>(chunks.size());
+        for (ChunkState chunk : chunks) {
+            decideChunk(chunk, hits);
+        }
+        memory.settleMetadata(newDocuments.size(), sumRowBytes(newDocuments));
+        if (laterRound) {
+            hits.replaceAll(Hit::copyText);
+        }
+        return hits;
     }
 
     private CompletableFuture<?> checkVersions(List<DocumentState> documents) {
@@ -196,13 +215,15 @@ final class CandidateJoin {
         }
         timer.startPhase(PhaseTimer.Phase.CHECK);
         long sentMillis = context.getNowMillis();
+        List<Long> candidateVersions = new ArrayList<>(documents.size());
+        for (DocumentState document : documents) {
+            candidateVersions.add(document.candidateVersion);
+        }
         return context.partitionReader()
                 .checkVersions(
                         plan.workspaceKey(),
                         listKeys(documents),
-                        documents.stream()
-                                .map(document -> document.candidateVersion)
-                                .toList(),
+                        candidateVersions,
                         context.confirmation(),
                         Math.max(MIN_READ_MILLIS, deadlineMillis - sentMillis))
                 .thenAccept(check -> {
@@ -235,7 +256,7 @@ final class CandidateJoin {
                     SearchMemory.estimateMetadataBytes(group.size()),
                     sumRowBytes(group)));
         }
-        return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
+        return waitForReads(reads);
     }
 
     /**
@@ -274,6 +295,12 @@ final class CandidateJoin {
                     memory.reserveMetadata(-maxBytes);
                     return readRows(shard, group, minVersion, readDeadlineMillis, rowBytes * 9 / 8, rowBytes);
                 });
+    }
+
+    private static CompletableFuture<?> waitForReads(List<CompletableFuture<?>> reads) {
+        return reads.size() == 1
+                ? reads.getFirst()
+                : CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
     }
 
     private static long sumRowBytes(List<DocumentState> documents) {
@@ -319,7 +346,7 @@ final class CandidateJoin {
                         }
                     }));
         }
-        return CompletableFuture.allOf(reads.toArray(new CompletableFuture<?>[0]));
+        return waitForReads(reads);
     }
 
     /** The reads of one step complete concurrently, but each one's {@code onResponse} writes its own fields only. */
@@ -407,13 +434,19 @@ final class CandidateJoin {
 
     private static List<ByteString> listKeys(List<DocumentState> documents) {
         List<ByteString> keys = new ArrayList<>(documents.size());
-        documents.forEach(document -> keys.add(document.key));
+        for (DocumentState document : documents) {
+            keys.add(document.key);
+        }
         return keys;
     }
 
     private static <T> List<T> selectItems(List<T> items, Predicate<T> predicate) {
-        List<T> selected = new ArrayList<>(items);
-        selected.removeIf(predicate.negate());
+        List<T> selected = new ArrayList<>();
+        for (T item : items) {
+            if (predicate.test(item)) {
+                selected.add(item);
+            }
+        }
         return selected;
     }
 }

@@ -5,6 +5,7 @@ import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,10 @@ final class CandidatePool {
     static final Comparator<Candidate> BY_DESCENDING_SCORE =
             (left, right) -> Float.compare(right.getScore(), left.getScore());
 
-    private final Set<ChunkKey> seenChunks = new HashSet<>();
+    /** The candidates of one response are distinct, as are those of two shards. So only a second scan of a shard needs {@link #seenChunks}. */
+    private final Map<Long, List<Candidate>> firstScansByShardId = new HashMap<>();
+
+    private @Nullable Set<ChunkKey> seenChunks;
     private final List<Candidate> unusedCandidates = new ArrayList<>();
     private final Map<Long, OpenShard> openShardsById = new LinkedHashMap<>();
 
@@ -25,14 +29,24 @@ final class CandidatePool {
     record OpenShard(ShardDescriptor shard, int requestedCount, float lowestScore) {}
 
     void addScan(ShardDescriptor shard, int requestedCount, ShardScanner.Scan scan) {
-        float lowestScore = Float.POSITIVE_INFINITY;
-        for (Candidate candidate : scan.candidates()) {
-            lowestScore = candidate.getScore();
-            if (seenChunks.add(ChunkKey.fromCandidate(candidate))) {
-                unusedCandidates.add(candidate);
+        List<Candidate> candidates = scan.candidates();
+        boolean sorted = unusedCandidates.isEmpty();
+        if (seenChunks == null && firstScansByShardId.putIfAbsent(shard.getShardId(), candidates) == null) {
+            unusedCandidates.addAll(candidates);
+        } else {
+            Set<ChunkKey> seen = collectSeenChunks();
+            for (Candidate candidate : candidates) {
+                if (seen.add(ChunkKey.fromCandidate(candidate))) {
+                    unusedCandidates.add(candidate);
+                }
             }
         }
-        unusedCandidates.sort(BY_DESCENDING_SCORE);
+        if (!sorted) {
+            unusedCandidates.sort(BY_DESCENDING_SCORE);
+        }
+        float lowestScore = candidates.isEmpty()
+                ? Float.POSITIVE_INFINITY
+                : candidates.getLast().getScore();
         if (scan.exhausted()) {
             closeShard(shard);
         } else {
@@ -42,10 +56,24 @@ final class CandidatePool {
 
     /** Forgets the chunks of these documents, and returns their number. */
     int removeDocuments(Set<ByteString> documentKeys) {
-        int previousCount = seenChunks.size();
-        seenChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
+        Set<ChunkKey> seen = collectSeenChunks();
+        int previousCount = seen.size();
+        seen.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
         unusedCandidates.removeIf(candidate -> documentKeys.contains(candidate.getDocumentKey()));
-        return previousCount - seenChunks.size();
+        return previousCount - seen.size();
+    }
+
+    private Set<ChunkKey> collectSeenChunks() {
+        if (seenChunks == null) {
+            seenChunks = new HashSet<>();
+            for (List<Candidate> candidates : firstScansByShardId.values()) {
+                for (Candidate candidate : candidates) {
+                    seenChunks.add(ChunkKey.fromCandidate(candidate));
+                }
+            }
+            firstScansByShardId.clear();
+        }
+        return seenChunks;
     }
 
     /** Stops expecting further candidates from {@code shard}. */
@@ -84,8 +112,9 @@ final class CandidatePool {
                 && unusedCandidates.get(count).getScore() >= minScore) {
             count++;
         }
-        List<Candidate> taken = List.copyOf(unusedCandidates.subList(0, count));
-        unusedCandidates.subList(0, count).clear();
+        List<Candidate> best = unusedCandidates.subList(0, count);
+        List<Candidate> taken = new ArrayList<>(best);
+        best.clear();
         return taken;
     }
 

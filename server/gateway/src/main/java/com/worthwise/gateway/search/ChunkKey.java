@@ -3,30 +3,38 @@ package com.worthwise.gateway.search;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.text.ChunkHash;
 import org.jspecify.annotations.Nullable;
 
-/** Identifies a chunk within one search. */
-record ChunkKey(ByteString documentKey, ByteString chunkHash) {
+/** Identifies a chunk within one search. {@code handle} is the result of {@link #combineHandle}. */
+record ChunkKey(long handle, ByteString documentKey, ByteString chunkHash) {
     static ChunkKey fromCandidate(Candidate candidate) {
-        return new ChunkKey(candidate.getDocumentKey(), candidate.getChunkHash());
+        return new ChunkKey(computeHandle(candidate), candidate.getDocumentKey(), candidate.getChunkHash());
+    }
+
+    /** The title of a document without chunks has an empty hash, and gets the tag 0. */
+    static long computeHandle(Candidate candidate) {
+        ByteString chunkHash = candidate.getChunkHash();
+        return combineHandle(
+                Keys.getDocumentHash(candidate.getDocumentKey()),
+                chunkHash.isEmpty() ? 0 : ChunkHash.fromBytes(chunkHash).getTag());
+    }
+
+    /** Returns the handle by which a vector shard names a chunk, in 64 bits. */
+    static long combineHandle(long documentHash, int chunkTag) {
+        return documentHash + chunkTag;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof ChunkKey key && chunkHash.equals(key.chunkHash) && documentKey.equals(key.documentKey);
+        return other instanceof ChunkKey key
+                && handle == key.handle
+                && chunkHash.equals(key.chunkHash)
+                && documentKey.equals(key.documentKey);
     }
 
-    /** Both components contain hashes, so this reads 8 of their 100 bytes. The hash of a title's empty chunk has none. */
     @Override
     public int hashCode() {
-        int documentHashStart = Keys.getWorkspaceKey(documentKey).size();
-        int hash = 0;
-        for (int index = 0; index < Integer.BYTES; index++) {
-            hash = hash << Byte.SIZE
-                    | ((documentKey.byteAt(documentHashStart + index)
-                                    ^ (chunkHash.isEmpty() ? 0 : chunkHash.byteAt(index)))
-                            & 0xFF);
-        }
-        return hash;
+        return Long.hashCode(handle);
     }
 }

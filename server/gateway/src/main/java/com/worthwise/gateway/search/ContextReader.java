@@ -144,7 +144,7 @@ final class ContextReader {
     private CompletableFuture<?> readBatches(ShardDescriptor shard, List<Document> documents, long readDeadlineMillis) {
         GetContextsRequest.Builder request = GetContextsRequest.newBuilder()
                 .setContextChunks(query.getContextChunks())
-                .setFilter(query.buildFilter().toBuilder().clearDocuments());
+                .setFilter(query.getFilter().toBuilder().clearDocuments());
         long textBytes = 0;
         long responseBytes = SPARE_RESPONSE_BYTES;
         long latestVersion = 0;

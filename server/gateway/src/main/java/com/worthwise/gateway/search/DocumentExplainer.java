@@ -123,7 +123,7 @@ public final class DocumentExplainer {
                 after.embedding != null && stored.hasDocument() && after.embedding.getVersion() == document.getVersion()
                         ? after.embedding
                         : null;
-        DocumentMatcher matcher = new DocumentMatcher(query.buildFilter());
+        DocumentMatcher matcher = new DocumentMatcher(query.getFilter());
         long version = document.getVersion();
         Reason reason;
         String detail;

@@ -6,8 +6,8 @@ import com.worthwise.protocol.message.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,33 +46,63 @@ final class FusedRanking implements Ranking {
 
     private final Source vectors;
     private final Source keywords;
-    private final List<Source> sources;
     private final @Nullable VectorEstimates estimates;
     /** True if the keyword ranking has every chunk that can be a hit, as for phrases. */
     private final boolean keywordsListAllHits;
 
-    private final Set<ChunkKey> fusedChunks = new HashSet<>();
-    private final Deque<Candidate> unusedCandidates = new ArrayDeque<>();
+    private final Map<ChunkKey, Chunk> chunksByKey = HashMap.newHashMap(2 * EXTRA_CANDIDATE_COUNT);
+    private final Deque<ScaledCandidate> unusedCandidates = new ArrayDeque<>();
     private int roundSize;
     private int firstRoundSize;
     private int skippedDocumentCount;
     /** The scaled keyword candidates that wait for the first round's estimated vectors to be read, or null after that. */
-    private @Nullable List<Candidate> firstKeywordCandidates;
+    private @Nullable List<ScaledCandidate> firstKeywordCandidates;
 
     private static final class Source {
         final ShardRanking ranking;
-        final Set<ChunkKey> takenChunks = new HashSet<>();
-
-        /** Outlasts {@link #skipDocuments}, because a hit is tested again if its title changes before its context is read. */
-        final Set<ChunkKey> acceptedChunks = new HashSet<>();
+        /** This source's bit in the masks of a {@link Chunk}. */
+        final int mask;
 
         final float weight;
         /** The lowest score of the first round. */
         float cutoffScore = Float.NaN;
 
-        Source(ShardRanking ranking, float weight) {
-            this.weight = weight;
+        Source(ShardRanking ranking, int mask, float weight) {
             this.ranking = ranking;
+            this.mask = mask;
+            this.weight = weight;
+        }
+    }
+
+    /** A chunk that a source has returned. */
+    private static final class Chunk {
+        final ChunkKey key;
+        int takenMask;
+        /** Outlasts {@link #skipDocuments}, because a hit is tested again if its title changes before its context is read. */
+        int acceptedMask;
+
+        boolean queued;
+
+        /** During {@link #fuseCandidates}, the chunk's first candidate, which collects the scores. */
+        @Nullable
+        ScaledCandidate fusedCandidate;
+
+        Chunk(ChunkKey key) {
+            this.key = key;
+        }
+    }
+
+    /** Most candidates are never taken, so their messages keep the source's score. */
+    private static final class ScaledCandidate {
+        final Chunk chunk;
+        final Candidate candidate;
+        final float score;
+        float fusedScore;
+
+        ScaledCandidate(Chunk chunk, Candidate candidate, Source source, float sourceScore, float baseline) {
+            this.chunk = chunk;
+            this.candidate = candidate;
+            score = (sourceScore - baseline) / (1 - baseline) * source.weight;
         }
     }
 
@@ -84,9 +114,8 @@ final class FusedRanking implements Ranking {
             boolean keywordsListAllHits,
             String query) {
         float vectorWeight = 1 / (2 + SHORT_QUERY_WEIGHT / countWords(query));
-        vectors = new Source(vectorRanking, vectorWeight);
-        keywords = new Source(keywordRanking, 1 - vectorWeight);
-        sources = List.of(vectors, keywords);
+        vectors = new Source(vectorRanking, 1, vectorWeight);
+        keywords = new Source(keywordRanking, 2, 1 - vectorWeight);
         this.estimates = estimates;
         this.keywordsListAllHits = keywordsListAllHits;
     }
@@ -96,40 +125,43 @@ final class FusedRanking implements Ranking {
         roundSize = count + EXTRA_CANDIDATE_COUNT;
         firstRoundSize = roundSize;
         if (estimates != null && vectors.ranking.isWorthDelaying()) {
-            return keywords.ranking
-                    .start(roundSize)
-                    .thenCompose(_ -> readScaledCandidates(keywords, roundSize))
-                    .thenCompose(candidates -> startVectorsAfterKeywords(count, candidates, estimates));
+            return startKeywords()
+                    .thenCompose(_ -> readCandidates(keywords, roundSize))
+                    .thenCompose(candidates ->
+                            startVectorsAfterKeywords(count, scaleScores(keywords, candidates), estimates));
         }
         if (estimates != null) {
             estimates.planScan(roundSize, false);
         }
-        return CompletableFuture.allOf(
-                        vectors.ranking.start(estimates == null ? roundSize : count), keywords.ranking.start(roundSize))
+        return CompletableFuture.allOf(vectors.ranking.start(estimates == null ? roundSize : count), startKeywords())
                 .thenCompose(_ -> estimates == null || !estimates.hasEstimates()
                         ? readRound()
-                        : readScaledCandidates(keywords, roundSize)
-                                .thenAccept(candidates -> fuseWithEstimates(candidates, estimates)));
+                        : readCandidates(keywords, roundSize)
+                                .thenAccept(
+                                        candidates -> fuseWithEstimates(scaleScores(keywords, candidates), estimates)));
     }
 
     @Override
     public List<Candidate> takeCandidates(int maxCount) {
-        List<Candidate> taken = new ArrayList<>();
+        List<Candidate> taken = new ArrayList<>(Math.min(maxCount, unusedCandidates.size()));
         while (taken.size() < maxCount && !unusedCandidates.isEmpty()) {
-            taken.add(unusedCandidates.removeFirst());
+            ScaledCandidate next = unusedCandidates.removeFirst();
+            taken.add(next.candidate.toBuilder().setScore(next.fusedScore).build());
         }
         return taken;
     }
 
     @Override
     public CompletableFuture<?> refill() {
-        List<Candidate> keywordCandidates = firstKeywordCandidates;
+        List<ScaledCandidate> keywordCandidates = firstKeywordCandidates;
         if (keywordCandidates == null) {
             return readRound();
         }
         firstKeywordCandidates = null;
-        return readScaledCandidates(vectors, Math.max(1, startNextRound() - vectors.takenChunks.size()))
-                .thenAccept(candidates -> fuseCandidates(candidates, keywordCandidates, Float.NEGATIVE_INFINITY));
+        int takenCount = (int) chunksByKey.values().stream()
+                .filter(chunk -> (chunk.takenMask & vectors.mask) != 0)
+                .count();
+        return readVectorsAndFuse(Math.max(1, startNextRound() - takenCount), keywordCandidates);
     }
 
     @Override
@@ -139,11 +171,21 @@ final class FusedRanking implements Ranking {
             skippedDocumentCount = documentKeys.size();
             roundSize = firstRoundSize;
         }
-        fusedChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
-        for (Source source : sources) {
-            source.takenChunks.removeIf(chunk -> documentKeys.contains(chunk.documentKey()));
-            source.ranking.skipDocuments(documentKeys);
+        for (Iterator<Chunk> chunks = chunksByKey.values().iterator(); chunks.hasNext(); ) {
+            Chunk chunk = chunks.next();
+            if (documentKeys.contains(chunk.key.documentKey())) {
+                chunk.takenMask = 0;
+                chunk.queued = false;
+                if (chunk.acceptedMask == 0) {
+                    chunks.remove();
+                }
+            }
         }
+        if (firstKeywordCandidates != null) {
+            firstKeywordCandidates.removeIf(scaled -> scaled.chunk.takenMask == 0);
+        }
+        vectors.ranking.skipDocuments(documentKeys);
+        keywords.ranking.skipDocuments(documentKeys);
     }
 
     @Override
@@ -156,29 +198,40 @@ final class FusedRanking implements Ranking {
 
     @Override
     public boolean acceptsHit(Hit hit) {
-        ChunkKey chunk = ChunkKey.fromCandidate(hit.candidate());
-        for (Source source : sources) {
-            if ((source.takenChunks.contains(chunk) || source.acceptedChunks.contains(chunk))
-                    && source.ranking.acceptsHit(hit)) {
-                source.acceptedChunks.add(chunk);
-                return true;
-            }
+        Chunk chunk = chunksByKey.get(ChunkKey.fromCandidate(hit.candidate()));
+        if (chunk == null) {
+            return false;
+        }
+        if (tryAcceptHit(vectors, chunk, hit) || tryAcceptHit(keywords, chunk, hit)) {
+            return true;
         }
         // The other source can still return the chunk in a later round.
-        fusedChunks.remove(chunk);
+        chunk.queued = false;
         return false;
     }
 
     @Override
     public List<ShardRanking> listSources() {
-        return sources.stream().map(source -> source.ranking).toList();
+        return List.of(vectors.ranking, keywords.ranking);
+    }
+
+    private static boolean tryAcceptHit(Source source, Chunk chunk, Hit hit) {
+        boolean accepted =
+                ((chunk.takenMask | chunk.acceptedMask) & source.mask) != 0 && source.ranking.acceptsHit(hit);
+        chunk.acceptedMask |= accepted ? source.mask : 0;
+        return accepted;
+    }
+
+    /** The extra candidates replace those that the join drops. One more than the round shows whether there are further matches. */
+    private CompletableFuture<?> startKeywords() {
+        return keywords.ranking.start(roundSize, roundSize + 1);
     }
 
     /** The vectors of a divided workspace cost most of a search, and hardly change its hits if {@code count} keyword candidates are strong. */
     private CompletableFuture<?> startVectorsAfterKeywords(
-            int count, List<Candidate> keywordCandidates, VectorEstimates knownScores) {
+            int count, List<ScaledCandidate> keywordCandidates, VectorEstimates knownScores) {
         boolean reduced = keywordCandidates.size() >= count
-                && keywordCandidates.get(count - 1).getScore() >= MIN_STRONG_KEYWORD_SCORE * vectors.weight;
+                && keywordCandidates.get(count - 1).score >= MIN_STRONG_KEYWORD_SCORE * vectors.weight;
         knownScores.planScan(roundSize, reduced);
         return vectors.ranking
                 .start(reduced ? Math.ceilDiv(count, REDUCED_CANDIDATE_DIVISOR) : count)
@@ -187,9 +240,7 @@ final class FusedRanking implements Ranking {
                         fuseWithEstimates(keywordCandidates, knownScores);
                         return CompletableFuture.completedFuture(null);
                     }
-                    return readScaledCandidates(vectors, startNextRound())
-                            .thenAccept(candidates ->
-                                    fuseCandidates(candidates, keywordCandidates, Float.NEGATIVE_INFINITY));
+                    return readVectorsAndFuse(startNextRound(), keywordCandidates);
                 });
     }
 
@@ -202,35 +253,41 @@ final class FusedRanking implements Ranking {
 
     private CompletableFuture<Void> readRound() {
         int count = startNextRound();
-        return readScaledCandidates(vectors, count)
+        return readCandidates(vectors, count)
                 .thenAcceptBoth(
-                        readScaledCandidates(keywords, count),
-                        (left, right) -> fuseCandidates(left, right, Float.NEGATIVE_INFINITY));
+                        readCandidates(keywords, count),
+                        (left, right) -> fuseCandidates(
+                                scaleScores(vectors, left), scaleScores(keywords, right), Float.NEGATIVE_INFINITY));
     }
 
-    private void fuseWithEstimates(List<Candidate> keywordCandidates, VectorEstimates knownScores) {
+    private CompletableFuture<Void> readVectorsAndFuse(int count, List<ScaledCandidate> keywordCandidates) {
+        return readCandidates(vectors, count)
+                .thenAccept(candidates ->
+                        fuseCandidates(scaleScores(vectors, candidates), keywordCandidates, Float.NEGATIVE_INFINITY));
+    }
+
+    private void fuseWithEstimates(List<ScaledCandidate> keywordCandidates, VectorEstimates knownScores) {
         float lowestScore = knownScores.findCutoffScore(roundSize);
         vectors.cutoffScore = Math.min(lowestScore, MAX_CUTOFF_SCORE);
-        List<Candidate> vectorCandidates = scaleScores(vectors, vectors.ranking.takeCandidates(roundSize));
+        List<ScaledCandidate> vectorCandidates = scaleScores(vectors, vectors.ranking.takeCandidates(roundSize));
         float minScore = Float.NEGATIVE_INFINITY;
         boolean complete = vectors.ranking.isExhausted() || hasAllHits();
         if (complete) {
             startNextRound();
         } else {
             // A chunk that has only an estimate would precede the candidates below the last exact score.
-            minScore = vectorCandidates.isEmpty()
-                    ? Float.POSITIVE_INFINITY
-                    : vectorCandidates.getLast().getScore();
+            minScore = vectorCandidates.isEmpty() ? Float.POSITIVE_INFINITY : vectorCandidates.getLast().score;
         }
-        for (Candidate candidate : keywordCandidates) {
-            float score = knownScores.getScore(candidate);
-            if (score >= lowestScore && !vectors.takenChunks.contains(ChunkKey.fromCandidate(candidate))) {
-                vectorCandidates.add(scaleScore(vectors, candidate, score, vectors.cutoffScore));
+        for (ScaledCandidate scaled : keywordCandidates) {
+            float score = knownScores.getScore(scaled.chunk.key);
+            if (score >= lowestScore && (scaled.chunk.takenMask & vectors.mask) == 0) {
+                vectorCandidates.add(
+                        new ScaledCandidate(scaled.chunk, scaled.candidate, vectors, score, vectors.cutoffScore));
             }
         }
         fuseCandidates(vectorCandidates, keywordCandidates, minScore);
         if (!complete) {
-            keywordCandidates.removeIf(candidate -> fusedChunks.contains(ChunkKey.fromCandidate(candidate)));
+            keywordCandidates.removeIf(scaled -> scaled.chunk.queued);
             firstKeywordCandidates = keywordCandidates;
         }
     }
@@ -239,43 +296,42 @@ final class FusedRanking implements Ranking {
         return keywordsListAllHits && keywords.ranking.isExhausted();
     }
 
-    private static CompletableFuture<List<Candidate>> readScaledCandidates(Source source, int count) {
-        return readCandidates(source.ranking, count, new ArrayList<>())
-                .thenApply(candidates -> scaleScores(source, candidates));
-    }
-
     private static int countWords(String query) {
-        long ideographCount =
-                query.codePoints().filter(Character::isIdeographic).count();
-        return Math.max(1, new StringTokenizer(query).countTokens()) + (int) ideographCount / IDEOGRAPHS_PER_WORD;
+        int ideographCount = 0;
+        for (int index = 0; index < query.length(); index++) {
+            // The second half of a surrogate pair is no ideograph.
+            ideographCount +=
+                    query.charAt(index) > Byte.MAX_VALUE && Character.isIdeographic(query.codePointAt(index)) ? 1 : 0;
+        }
+        return Math.max(1, new StringTokenizer(query).countTokens()) + ideographCount / IDEOGRAPHS_PER_WORD;
     }
 
-    private static CompletableFuture<List<Candidate>> readCandidates(
+    private static CompletableFuture<List<Candidate>> readCandidates(Source source, int count) {
+        return appendCandidates(source.ranking, count, new ArrayList<>());
+    }
+
+    private static CompletableFuture<List<Candidate>> appendCandidates(
             ShardRanking ranking, int count, List<Candidate> candidates) {
         candidates.addAll(ranking.takeCandidates(count - candidates.size()));
         return candidates.size() == count || ranking.isExhausted()
                 ? CompletableFuture.completedFuture(candidates)
-                : ranking.refill().thenCompose(_ -> readCandidates(ranking, count, candidates));
+                : ranking.refill().thenCompose(_ -> appendCandidates(ranking, count, candidates));
     }
 
-    private static List<Candidate> scaleScores(Source source, List<Candidate> candidates) {
+    /** The sources share {@link #chunksByKey}, so call it only while neither is being read. */
+    private List<ScaledCandidate> scaleScores(Source source, List<Candidate> candidates) {
         float baseline = source.cutoffScore;
         if (Float.isNaN(baseline) && !candidates.isEmpty()) {
             source.cutoffScore = Math.min(candidates.getLast().getScore(), MAX_CUTOFF_SCORE);
             baseline = estimateMissingScore(source);
         }
-        List<Candidate> scaled = new ArrayList<>(candidates.size());
+        List<ScaledCandidate> scaled = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
-            source.takenChunks.add(ChunkKey.fromCandidate(candidate));
-            scaled.add(scaleScore(source, candidate, candidate.getScore(), baseline));
+            Chunk chunk = chunksByKey.computeIfAbsent(ChunkKey.fromCandidate(candidate), Chunk::new);
+            chunk.takenMask |= source.mask;
+            scaled.add(new ScaledCandidate(chunk, candidate, source, candidate.getScore(), baseline));
         }
         return scaled;
-    }
-
-    private static Candidate scaleScore(Source source, Candidate candidate, float score, float baseline) {
-        return candidate.toBuilder()
-                .setScore((score - baseline) / (1 - baseline) * source.weight)
-                .build();
     }
 
     /**
@@ -290,27 +346,37 @@ final class FusedRanking implements Ranking {
     }
 
     /** Queues the new chunks of two scaled rankings whose fused scores are at least {@code minScore}. */
-    private void fuseCandidates(List<Candidate> vectorCandidates, List<Candidate> keywordCandidates, float minScore) {
-        Map<ChunkKey, Candidate> candidatesByChunk = new LinkedHashMap<>();
-        for (List<Candidate> candidates : List.of(vectorCandidates, keywordCandidates)) {
-            candidates.forEach(candidate ->
-                    candidatesByChunk.merge(ChunkKey.fromCandidate(candidate), candidate, FusedRanking::addScores));
+    private void fuseCandidates(
+            List<ScaledCandidate> vectorCandidates, List<ScaledCandidate> keywordCandidates, float minScore) {
+        List<ScaledCandidate> fused = new ArrayList<>(vectorCandidates.size() + keywordCandidates.size());
+        addScores(vectorCandidates, fused);
+        addScores(keywordCandidates, fused);
+        int requiredMask = hasAllHits() ? keywords.mask : 0;
+        List<ScaledCandidate> selected = new ArrayList<>(fused.size());
+        for (ScaledCandidate scaled : fused) {
+            Chunk chunk = scaled.chunk;
+            chunk.fusedCandidate = null;
+            if (scaled.fusedScore >= minScore && (chunk.takenMask & requiredMask) == requiredMask && !chunk.queued) {
+                chunk.queued = true;
+                selected.add(scaled);
+            }
         }
-        candidatesByChunk.values().removeIf(candidate -> candidate.getScore() < minScore);
-        if (hasAllHits()) {
-            candidatesByChunk.keySet().retainAll(keywords.takenChunks);
-        }
-        candidatesByChunk.keySet().removeIf(chunk -> !fusedChunks.add(chunk));
-        candidatesByChunk.values().stream()
-                .sorted(CandidatePool.BY_DESCENDING_SCORE)
-                .forEach(unusedCandidates::add);
+        selected.sort((left, right) -> Float.compare(right.fusedScore, left.fusedScore));
+        unusedCandidates.addAll(selected);
     }
 
-    /** Below the baselines, a sum would penalize a chunk for being in both rankings. */
-    private static Candidate addScores(Candidate left, Candidate right) {
-        float maxScore = Math.max(left.getScore(), right.getScore());
-        return left.toBuilder()
-                .setScore(Math.max(maxScore, left.getScore() + right.getScore()))
-                .build();
+    /** Adds the first candidate of each chunk to {@code fused}, and the score of a later one to that. */
+    private static void addScores(List<ScaledCandidate> candidates, List<ScaledCandidate> fused) {
+        for (ScaledCandidate scaled : candidates) {
+            ScaledCandidate first = scaled.chunk.fusedCandidate;
+            if (first == null) {
+                scaled.chunk.fusedCandidate = scaled;
+                scaled.fusedScore = scaled.score;
+                fused.add(scaled);
+            } else {
+                // Below the baselines, a sum would penalize a chunk for being in both rankings.
+                first.fusedScore = Math.max(Math.max(first.fusedScore, scaled.score), first.fusedScore + scaled.score);
+            }
+        }
     }
 }

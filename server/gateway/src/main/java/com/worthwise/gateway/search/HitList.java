@@ -2,7 +2,6 @@ package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ final class HitList {
 
     /** Returns at most {@code count} hits, in descending score. */
     List<Hit> listBestHits(int count) {
-        hits.sort(Comparator.comparing(Hit::candidate, CandidatePool.BY_DESCENDING_SCORE));
+        hits.sort((left, right) -> CandidatePool.BY_DESCENDING_SCORE.compare(left.candidate(), right.candidate()));
         return hits.subList(0, Math.min(hits.size(), count));
     }
 }

@@ -54,11 +54,15 @@ final class KeywordScanner implements ShardScanner {
     @Override
     public CompletableFuture<List<ShardAnswer<Scan>>> scanShards(
             List<ShardDescriptor> shards, Set<ByteString> excludedKeys, int candidateCount, long deadlineMillis) {
-        shards.forEach(shard -> plan.context().selector().recordSearch(shard, plan.workspaceKey()));
-        template = template.toBuilder()
-                .clearExcludedDocumentKeys()
-                .addAllExcludedDocumentKeys(excludedKeys)
-                .build();
+        for (ShardDescriptor shard : shards) {
+            plan.context().selector().recordSearch(shard, plan.workspaceKey());
+        }
+        if (!excludedKeys.isEmpty() || template.getExcludedDocumentKeysCount() > 0) {
+            template = template.toBuilder()
+                    .clearExcludedDocumentKeys()
+                    .addAllExcludedDocumentKeys(excludedKeys)
+                    .build();
+        }
         CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> reads;
         if (shards.size() > 1 && !template.hasStatistics()) {
             missingAnswersByShardId.clear();
@@ -70,9 +74,13 @@ final class KeywordScanner implements ShardScanner {
         } else {
             reads = readShards(shards, candidateCount, deadlineMillis);
         }
-        return reads.thenApply(answers -> answers.stream()
-                .map(answer -> answer.mapResponse(this::recordScan))
-                .toList());
+        return reads.thenApply(answers -> {
+            List<ShardAnswer<Scan>> scans = new ArrayList<>(answers.size());
+            for (ShardAnswer<SearchKeywordsResponse> answer : answers) {
+                scans.add(answer.mapResponse(this::recordScan));
+            }
+            return scans;
+        });
     }
 
     @Override
@@ -136,9 +144,8 @@ final class KeywordScanner implements ShardScanner {
     private CompletableFuture<List<ShardAnswer<SearchKeywordsResponse>>> readShards(
             List<ShardDescriptor> shards, int candidateCount, long deadlineMillis) {
         buildWaitEndMillis = Math.min(buildWaitEndMillis, (plan.context().getNowMillis() + deadlineMillis) / 2);
-        SearchKeywordsRequest request = candidateCount == 0
-                ? template.toBuilder().clearStatistics().build()
-                : template.toBuilder().setCandidateCount(candidateCount).build();
+        SearchKeywordsRequest request =
+                candidateCount == 0 ? template.toBuilder().clearStatistics().build() : template;
         List<CompletableFuture<ShardAnswer<SearchKeywordsResponse>>> reads = new ArrayList<>();
         for (ShardDescriptor shard : shards) {
             ShardAnswer<SearchKeywordsResponse> missing = missingAnswersByShardId.get(shard.getShardId());
@@ -147,17 +154,20 @@ final class KeywordScanner implements ShardScanner {
                             ? CompletableFuture.completedFuture(missing)
                             : plan.readShard(
                                     shard,
-                                    ShardRequest.forKeywords(target -> createAttempt(request, target, deadlineMillis)),
+                                    ShardRequest.forKeywords(
+                                            target -> createAttempt(request, candidateCount, target, deadlineMillis)),
                                     query.getMinVersion(),
                                     deadlineMillis));
         }
         return Futures.collectResults(reads);
     }
 
-    private SearchKeywordsRequest createAttempt(SearchKeywordsRequest request, ReadTarget target, long deadlineMillis) {
+    private SearchKeywordsRequest createAttempt(
+            SearchKeywordsRequest request, int candidateCount, ReadTarget target, long deadlineMillis) {
         long nowMillis = plan.context().getNowMillis();
         return request.toBuilder()
                 .setTarget(target)
+                .setCandidateCount(candidateCount)
                 .setTimeoutMillis((int) Math.max(1, deadlineMillis - nowMillis))
                 .setAcceptsIncomplete(nowMillis >= buildWaitEndMillis)
                 .build();

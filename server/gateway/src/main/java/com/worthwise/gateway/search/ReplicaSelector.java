@@ -135,14 +135,31 @@ final class ReplicaSelector {
         return ordered;
     }
 
-    /** Moves the replica at {@code address} to the front of {@code replicas}, unless it has refused or lagged. */
-    void preferReplica(List<Replica> replicas, String address) {
-        for (int index = 1; index < replicas.size(); index++) {
+    /** Like {@link #orderReplicas}, but the replica at {@code address} is the first, unless it has refused or lagged. */
+    List<Replica> orderReplicasFrom(
+            String address, ShardDescriptor shard, ByteString workspaceKey, ReadLatencies latencies) {
+        int preferredIndex = findUsableReplica(shard.getReplicasList(), address);
+        if (preferredIndex < 0) {
+            return orderReplicas(shard, workspaceKey, latencies);
+        }
+        if (shard.getReplicasCount() == 2) {
+            registerReplicas(shard);
+            return List.of(shard.getReplicas(preferredIndex), shard.getReplicas(1 - preferredIndex));
+        }
+        List<Replica> ordered = orderReplicas(shard, workspaceKey, latencies);
+        Collections.swap(ordered, 0, ordered.indexOf(shard.getReplicas(preferredIndex)));
+        return ordered;
+    }
+
+    private int findUsableReplica(List<Replica> replicas, String address) {
+        for (int index = 0; index < replicas.size(); index++) {
             Replica replica = replicas.get(index);
-            if (replica.getAddress().equals(address) && !isReplicaAvoided(replica, clock.getMonotonicMillis())) {
-                Collections.swap(replicas, 0, index);
+            if (replica.getAddress().equals(address)) {
+                ReplicaState state = replicasById.get(replica.getReplicaId());
+                return state != null && clock.getMonotonicMillis() < state.avoidanceEndMillis ? -1 : index;
             }
         }
+        return -1;
     }
 
     /** For a sample of the calls, returns the responsive replicas that get the workspace's scans only after a failure. */
@@ -330,7 +347,9 @@ final class ReplicaSelector {
         for (Replica replica : shard.getReplicasList()) {
             knownCount += replicasById.containsKey(replica.getReplicaId()) ? 1 : 0;
         }
-        if (knownCount > 0 && knownCount < shard.getReplicasCount()) {
+        if (knownCount == 0) {
+            shard.getReplicasList().forEach(this::getState);
+        } else if (knownCount < shard.getReplicasCount()) {
             shard.getReplicasList().stream()
                     .filter(replica -> !replicasById.containsKey(replica.getReplicaId()))
                     .forEach(this::restartSlowStart);

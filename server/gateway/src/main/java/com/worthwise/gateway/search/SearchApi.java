@@ -137,7 +137,7 @@ public final class SearchApi {
         Admission admission = request.getAdmission();
         // Parsing has charged the filter, but not its serialized copies.
         admission.reserveBytes(
-                HeapSizes.estimateBytes(query.buildFilter()) / 2 + 2L * Float.BYTES * models.getMaxDimensions());
+                HeapSizes.estimateBytes(query.getFilter()) / 2 + 2L * Float.BYTES * models.getMaxDimensions());
         if (query.getTopK() > MAX_INLINE_HIT_COUNT && query.countContextChunks() == 0) {
             // Otherwise concurrent searches each get a part of their memory, and most are refused after their reads.
             query.getAdmission()
@@ -272,7 +272,7 @@ public final class SearchApi {
         return resolveVector(query, workspaceKey, model, deadlineMillis)
                 .thenApply(vector -> SearchVectorsRequest.newBuilder()
                         .setWorkspaceKey(workspaceKey)
-                        .setFilter(query.buildFilter())
+                        .setFilter(query.getFilter())
                         .setModel(query.getVector() == null ? model.modelName() : "")
                         .setExact(query.isExact())
                         .setQueryVector(encodeVector(vector))
@@ -290,7 +290,7 @@ public final class SearchApi {
                     List<ByteString> requiredTerms = phrases == null ? List.of() : phrases.listRequiredTerms();
                     SearchKeywordsRequest request = SearchKeywordsRequest.newBuilder()
                             .setWorkspaceKey(workspaceKey)
-                            .setFilter(query.buildFilter())
+                            .setFilter(query.getFilter())
                             .setExact(query.isExact())
                             .addAllTerms(QueryTerms.analyzeQuery(text).getTerms())
                             .addAllRequiredTerms(requiredTerms)

@@ -60,7 +60,7 @@ final class SearchExecution {
         ranking = createRanking.apply(plan);
         this.deadlineMillis = deadlineMillis;
         context = plan.context();
-        join = new CandidateJoin(plan, query.buildFilter(), query.getMemory(), query.getTimer(), deadlineMillis);
+        join = new CandidateJoin(plan, query.getFilter(), query.getMemory(), query.getTimer(), deadlineMillis);
         contextReader = query.countContextChunks() == 0
                 ? null
                 : new ContextReader(plan, query, hit -> hasPhrases(hit) && ranking.acceptsHit(hit), deadlineMillis);

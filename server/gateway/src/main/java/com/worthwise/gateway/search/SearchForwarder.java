@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.ErrorCode;
-import com.worthwise.gateway.http.RequestTiming;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.GatewayMethods;
 import com.worthwise.protocol.KeyRanges;
@@ -31,7 +30,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,14 +92,7 @@ final class SearchForwarder {
         int maxResponseBytes = (RESERVED_BYTES_PER_HIT + RESERVED_BYTES_PER_CONTEXT_CHUNK * query.countContextChunks())
                 * (query.getTopK() + 1);
         request.getAdmission().reserveBytes(maxResponseBytes);
-        RunSearchRequest message = RunSearchRequest.newBuilder()
-                .setWorkspaceId(request.getPathParameter("workspace_id"))
-                .setBody(UnsafeByteOperations.unsafeWrap(request.getBody()))
-                .setMaxResponseBytes(maxResponseBytes)
-                .setRequestId(request.getTrace().requestId())
-                .setTraceparent(request.getTrace().traceparent())
-                .build();
-        return new Search(route, message, request.getTiming(), hosts, deadlineMillis, localSearch).start();
+        return new Search(route, request, maxResponseBytes, hosts, deadlineMillis, localSearch).start();
     }
 
     /** Returns the vector replicas of the workspace whose nodes have its text or metadata too, the best first. */
@@ -120,28 +111,41 @@ final class SearchForwarder {
             if (StoreTrait.SCANS.appliesTo(shard.getStore())) {
                 vectorShards.add(shard);
             } else {
-                shard.getReplicasList().forEach(replica -> joinAddresses.add(replica.getAddress()));
+                for (Replica replica : shard.getReplicasList()) {
+                    joinAddresses.add(replica.getAddress());
+                }
             }
         }
         long nowMillis = context.getNowMillis();
-        Predicate<Replica> isHost = replica -> joinAddresses.contains(replica.getAddress())
-                && nowMillis >= recheckMillisByAddress.getOrDefault(replica.getAddress(), nowMillis);
-        if (vectorShards.size() != 1
-                || vectorShards.getFirst().getReplicasList().stream().noneMatch(isHost)) {
+        List<Replica> replicas =
+                vectorShards.size() == 1 ? vectorShards.getFirst().getReplicasList() : List.of();
+        boolean hasHost = false;
+        for (Replica replica : replicas) {
+            hasHost |= isHost(replica, joinAddresses, nowMillis);
+        }
+        if (!hasHost) {
             return List.of();
         }
         selector.addHedgeCredit();
         selector.recordSearch(vectorShards.getFirst(), workspaceKey);
-        return selector.orderReplicas(vectorShards.getFirst(), workspaceKey, latencies).stream()
-                .takeWhile(isHost)
-                .toList();
+        List<Replica> hosts = selector.orderReplicas(vectorShards.getFirst(), workspaceKey, latencies);
+        int hostCount = 0;
+        while (hostCount < hosts.size() && isHost(hosts.get(hostCount), joinAddresses, nowMillis)) {
+            hostCount++;
+        }
+        return hostCount == hosts.size() ? hosts : hosts.subList(0, hostCount);
+    }
+
+    private boolean isHost(Replica replica, List<String> joinAddresses, long nowMillis) {
+        Long recheckMillis = recheckMillisByAddress.get(replica.getAddress());
+        return joinAddresses.contains(replica.getAddress()) && (recheckMillis == null || nowMillis >= recheckMillis);
     }
 
     /** The attempts of one search. The lock is never held while calling out. */
     private final class Search {
         private final PartitionRoute route;
-        private final RunSearchRequest message;
-        private final RequestTiming timing;
+        private final ApiRequest request;
+        private final int maxResponseBytes;
         private final List<Replica> hosts;
         private final long deadlineMillis;
         private final Function<SearchContext, CompletableFuture<HttpResponse>> localSearch;
@@ -153,14 +157,14 @@ final class SearchForwarder {
 
         Search(
                 PartitionRoute route,
-                RunSearchRequest message,
-                RequestTiming timing,
+                ApiRequest request,
+                int maxResponseBytes,
                 List<Replica> hosts,
                 long deadlineMillis,
                 Function<SearchContext, CompletableFuture<HttpResponse>> localSearch) {
             this.route = route;
-            this.message = message;
-            this.timing = timing;
+            this.request = request;
+            this.maxResponseBytes = maxResponseBytes;
             this.hosts = hosts;
             this.deadlineMillis = deadlineMillis;
             this.localSearch = localSearch;
@@ -221,7 +225,12 @@ final class SearchForwarder {
                     .call(
                             address,
                             GatewayMethods.RUN_SEARCH,
-                            message.toBuilder()
+                            RunSearchRequest.newBuilder()
+                                    .setWorkspaceId(request.getPathParameter("workspace_id"))
+                                    .setBody(UnsafeByteOperations.unsafeWrap(request.getBody()))
+                                    .setMaxResponseBytes(maxResponseBytes)
+                                    .setRequestId(request.getTrace().requestId())
+                                    .setTraceparent(request.getTrace().traceparent())
                                     .setTimeoutMillis((int) remainingMillis)
                                     .build(),
                             Duration.ofMillis(remainingMillis + TIMEOUT_MARGIN_MILLIS))
@@ -249,7 +258,7 @@ final class SearchForwarder {
                 context.router().refreshDescriptor(route);
             }
             if (response.hasDurations()) {
-                timing.setDurations(response.getDurations());
+                request.getTiming().setDurations(response.getDurations());
             }
             if (!response.getErrorCode().isEmpty()) {
                 throw new ApiException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorDetail());
@@ -259,8 +268,7 @@ final class SearchForwarder {
                     untriedAddresses.removeIf(address -> !address.equals(ownAddress));
                 }
                 throw new ApiException(
-                        ErrorCode.UNAVAILABLE,
-                        "the response exceeds max_response_bytes=" + message.getMaxResponseBytes());
+                        ErrorCode.UNAVAILABLE, "the response exceeds max_response_bytes=" + maxResponseBytes);
             }
             return HttpResponse.ofJson(200, new PageText(response.getCompressedBody()).readText());
         }
@@ -308,9 +316,12 @@ final class SearchForwarder {
         }
 
         private Optional<Replica> findHost(String address) {
-            return hosts.stream()
-                    .filter(host -> host.getAddress().equals(address))
-                    .findFirst();
+            for (Replica host : hosts) {
+                if (host.getAddress().equals(address)) {
+                    return Optional.of(host);
+                }
+            }
+            return Optional.empty();
         }
     }
 }

@@ -42,6 +42,7 @@ final class SearchQuery {
     private final PrechargedAdmission admission;
     private final SearchMemory memory;
     private final DocumentFilter.Builder filter = DocumentFilter.newBuilder().addPrincipals("*");
+    private DocumentFilter builtFilter = DocumentFilter.getDefaultInstance();
     private @Nullable ByteString text;
     private float @Nullable [] vector;
     private int vectorDimensions;
@@ -68,6 +69,7 @@ final class SearchQuery {
     static SearchQuery parseRequest(ApiRequest request) {
         SearchQuery query = new SearchQuery(request, new PrechargedAdmission(request.getAdmission()));
         request.parseBody(query::readField);
+        query.builtFilter = query.filter.build();
         if (query.mode != SearchMode.VECTOR && query.text == null) {
             throw ApiException.ofInvalidRequest(
                     "mode " + query.mode.name().toLowerCase(Locale.ROOT) + " requires query");
@@ -120,8 +122,8 @@ final class SearchQuery {
         this.model = model;
     }
 
-    DocumentFilter buildFilter() {
-        return filter.build();
+    DocumentFilter getFilter() {
+        return builtFilter;
     }
 
     /** Returns false if {@code document_ids} excludes the document. The stores compare only its hash. */

@@ -51,9 +51,14 @@ final class ShardRanking implements Ranking {
 
     @Override
     public CompletableFuture<?> start(int count) {
+        return start(count, CandidateCounts.computeFullCount(count));
+    }
+
+    /** The same, with at most {@code maxCandidateCount} from each shard, which must exceed {@code count}. */
+    CompletableFuture<?> start(int count, int maxCandidateCount) {
         int candidateCount = scanner.prefersShortScans()
-                ? CandidateCounts.computeFirstCount(count, shards.size())
-                : CandidateCounts.computeFullCount(count);
+                ? Math.min(maxCandidateCount, CandidateCounts.computeFirstCount(count, shards.size()))
+                : maxCandidateCount;
         firstCandidateCount = candidateCount;
         // With several shards, a quarter of the time is kept for joining what the responsive ones returned.
         long scanDeadlineMillis = shards.size() == 1 || query.getMinVersion() > 0
@@ -61,7 +66,7 @@ final class ShardRanking implements Ranking {
                 : deadlineMillis - getRemainingMillis() / 4;
         query.getMemory().reserveCandidates(candidateCount * shards.size(), plan.workspaceKey());
         return scanner.scanWorkspace(shards, count, candidateCount, scanDeadlineMillis)
-                .thenCompose(answers -> addFirstScans(answers, count, candidateCount, scanDeadlineMillis));
+                .thenCompose(answers -> addFirstScans(answers, count, maxCandidateCount, scanDeadlineMillis));
     }
 
     @Override
@@ -144,27 +149,28 @@ final class ShardRanking implements Ranking {
     }
 
     private CompletableFuture<?> addFirstScans(
-            List<ShardAnswer<ShardScanner.Scan>> answers, int count, int candidateCount, long scanDeadlineMillis) {
+            List<ShardAnswer<ShardScanner.Scan>> answers, int count, int maxCandidateCount, long scanDeadlineMillis) {
         if (shards.size() > 1
                 && answers.stream().allMatch(ShardRanking::isSilent)
                 && getRemainingMillis() >= MIN_SCAN_MILLIS) {
             // There is nothing to join in the time that was kept for it.
-            return start(count);
+            return start(count, maxCandidateCount);
         }
-        answers.forEach(answer -> addScan(answer, candidateCount));
+        for (ShardAnswer<ShardScanner.Scan> answer : answers) {
+            addScan(answer, firstCandidateCount);
+        }
         requireAnyResponse(answers);
-        return completeShortScans(count, scanDeadlineMillis);
+        return firstCandidateCount < maxCandidateCount
+                ? completeShortScans(count, maxCandidateCount, scanDeadlineMillis)
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Asks again, in parallel, each shard that has more of the best {@code count} than its first scan returned. */
-    private CompletableFuture<?> completeShortScans(int count, long scanDeadlineMillis) {
-        int fullCount = CandidateCounts.computeFullCount(count);
+    private CompletableFuture<?> completeShortScans(int count, int fullCount, long scanDeadlineMillis) {
         List<ShardDescriptor> shortShards = new ArrayList<>();
         for (CandidatePool.OpenShard open : pool.listLimitingShards(count)) {
-            if (open.requestedCount() < fullCount) {
-                context.metrics().countEvent(GatewayMetrics.Event.REFILL);
-                shortShards.add(open.shard());
-            }
+            context.metrics().countEvent(GatewayMetrics.Event.REFILL);
+            shortShards.add(open.shard());
         }
         return shortShards.isEmpty()
                 ? CompletableFuture.completedFuture(null)

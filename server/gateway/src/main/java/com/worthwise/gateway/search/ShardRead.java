@@ -75,10 +75,9 @@ final class ShardRead<Q extends MessageLite, R extends MessageLite> {
         startMillis = context.getNowMillis();
         nextRefreshMillis = startMillis + DESCRIPTOR_REFRESH_MILLIS;
         latencies = context.getLatencies(request.method());
-        List<Replica> ordered = selector.orderReplicas(shard, plan.workspaceKey(), latencies);
-        if (context.prefersLocalReplicas()) {
-            selector.preferReplica(ordered, context.environment().getAddress());
-        }
+        List<Replica> ordered = context.prefersLocalReplicas()
+                ? selector.orderReplicasFrom(context.environment().getAddress(), shard, plan.workspaceKey(), latencies)
+                : selector.orderReplicas(shard, plan.workspaceKey(), latencies);
         if (ordered.isEmpty() || !isHedgedByForwarder(ordered.getFirst())) {
             selector.addHedgeCredit();
         }

@@ -1,15 +1,10 @@
 package com.worthwise.gateway.search;
 
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.EstimatedChunks;
 import com.worthwise.protocol.message.SearchVectorsResponse;
-import com.worthwise.protocol.text.ChunkHash;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import java.util.Arrays;
 
 /**
  * The vector scores that a hybrid search knows: those of the shards' candidates, and estimates for the next best chunks, which cost no
@@ -17,18 +12,13 @@ import java.util.Map;
  * Thread-safe.
  */
 final class VectorEstimates {
-    private final Map<Handle, Float> scoresByHandle = new HashMap<>();
+    /** Holds the estimates of {@code top_k} 10 without growing. */
+    private static final int EXPECTED_CHUNK_COUNT = 48;
+
+    private final Long2DoubleOpenHashMap scoresByHandle = new Long2DoubleOpenHashMap(EXPECTED_CHUNK_COUNT);
     private boolean hasEstimates;
     private int requiredCount;
     private boolean scanReduced;
-
-    private record Handle(long documentHash, int chunkTag) {
-        static Handle fromCandidate(Candidate candidate) {
-            return new Handle(
-                    Keys.getDocumentHash(candidate.getDocumentKey()),
-                    ChunkHash.fromBytes(candidate.getChunkHash()).getTag());
-        }
-    }
 
     /** Makes the first scan estimate the best {@code count} chunks, and lets it miss some of them if {@code reduced}. */
     synchronized void planScan(int count, boolean reduced) {
@@ -45,17 +35,18 @@ final class VectorEstimates {
     }
 
     synchronized void addResponse(SearchVectorsResponse response) {
+        scoresByHandle.ensureCapacity(requiredCount);
         float lowestScore = Float.POSITIVE_INFINITY;
         for (Candidate candidate : response.getCandidatesList()) {
             lowestScore = candidate.getScore();
-            scoresByHandle.put(Handle.fromCandidate(candidate), lowestScore);
+            scoresByHandle.put(ChunkKey.computeHandle(candidate), lowestScore);
         }
         hasEstimates |= response.hasEstimatedChunks();
         EstimatedChunks chunks = response.getEstimatedChunks();
         for (int index = 0; index < chunks.getScoresCount(); index++) {
             // A chunk with a higher score would be a candidate.
             scoresByHandle.putIfAbsent(
-                    new Handle(chunks.getDocumentHashes(index), chunks.getChunkTags(index)),
+                    ChunkKey.combineHandle(chunks.getDocumentHashes(index), chunks.getChunkTags(index)),
                     Math.min(lowestScore, chunks.getScores(index)));
         }
     }
@@ -67,15 +58,15 @@ final class VectorEstimates {
 
     /** Returns the lowest of the best {@code count} scores. */
     synchronized float findCutoffScore(int count) {
-        List<Float> scores = new ArrayList<>(scoresByHandle.values());
-        scores.sort(Comparator.reverseOrder());
-        return scores.get(Math.min(count, scores.size()) - 1);
+        double[] scores = scoresByHandle.values().toDoubleArray();
+        Arrays.sort(scores);
+        return (float) scores[Math.max(0, scores.length - count)];
     }
 
     /** Returns negative infinity for an unknown chunk. */
-    synchronized float getScore(Candidate candidate) {
-        return candidate.getChunkHash().isEmpty()
+    synchronized float getScore(ChunkKey chunk) {
+        return chunk.chunkHash().isEmpty()
                 ? Float.NEGATIVE_INFINITY
-                : scoresByHandle.getOrDefault(Handle.fromCandidate(candidate), Float.NEGATIVE_INFINITY);
+                : (float) scoresByHandle.getOrDefault(chunk.handle(), Float.NEGATIVE_INFINITY);
     }
 }

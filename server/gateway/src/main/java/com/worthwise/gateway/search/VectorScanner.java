@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.runtime.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -84,10 +85,12 @@ record VectorScanner(
             int candidateCount,
             int estimateCount,
             long deadlineMillis) {
-        return Futures.collectResults(shards.stream()
-                .map(shard -> searchShard(shard, excludedKeys, candidateCount, estimateCount, 0, deadlineMillis)
-                        .thenApply(VectorScanner::convertAnswer))
-                .toList());
+        List<CompletableFuture<ShardAnswer<Scan>>> scans = new ArrayList<>(shards.size());
+        for (ShardDescriptor shard : shards) {
+            scans.add(searchShard(shard, excludedKeys, candidateCount, estimateCount, 0, deadlineMillis)
+                    .thenApply(VectorScanner::convertAnswer));
+        }
+        return Futures.collectResults(scans);
     }
 
     private CompletableFuture<ShardAnswer<SearchVectorsResponse>> searchShard(

@@ -2,6 +2,7 @@ package com.worthwise.protocol.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.Keys;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -24,8 +25,7 @@ public record ChunkHash(long high, long low) {
     }
 
     public static ChunkHash fromBytes(ByteString bytes) {
-        ByteBuffer buffer = bytes.asReadOnlyByteBuffer();
-        return new ChunkHash(buffer.getLong(), buffer.getLong());
+        return new ChunkHash(Keys.readLong(bytes, 0), Keys.readLong(bytes, Long.BYTES));
     }
 
     /** Returns the bits that, with {@code Keys.getDocumentHash}, make the handle of a chunk. */
