@@ -93,7 +93,7 @@ public final class ControllerService implements RoleService {
         this.context = context;
         this.host = host;
         environment = context.environment();
-        loop = environment.createEventLoop("controller");
+        loop = environment.createDedicatedLoop("controller");
         metrics = new ControlMetrics(environment.getMeterRegistry());
         seedGuard = new SoleSeedGuard(
                 environment.getAddress(),

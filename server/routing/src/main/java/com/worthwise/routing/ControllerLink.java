@@ -62,7 +62,7 @@ public final class ControllerLink {
         this.node = node;
         maxReplicaCount = environment.getMemoryPlan().getMaxReplicaCount();
         this.seedAddresses = List.copyOf(seedAddresses);
-        loop = environment.createEventLoop("heartbeat");
+        loop = environment.createDedicatedLoop("heartbeat");
         controllerAddresses = loadControllerAddresses();
         wasMember = !controllerAddresses.isEmpty();
         controller = new ReplicaGroupClient(environment, listCandidateAddresses(), () -> {}, _ -> false, _ -> false);

@@ -6,8 +6,8 @@ import com.worthwise.protocol.TenantMethods;
 import java.time.Duration;
 
 /**
- * Tells an overloaded node from a dead one. Heartbeats share the network threads of requests, so saturated cores at either end can
- * delay them for seconds. Treating the node as down would then move its leaders and copy its replicas, which adds to the overload.
+ * Tells an overloaded node from a dead one. Heartbeats have their own threads, but saturated cores at either end can still
+ * delay the setup of their connection, or a lock that they need. Treating the node as down would then move its leaders and copy its replicas, which adds to the overload.
  */
 public final class OverloadedNodeDetector {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);

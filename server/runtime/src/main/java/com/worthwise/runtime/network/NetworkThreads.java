@@ -63,6 +63,7 @@ public final class NetworkThreads implements AutoCloseable {
 
     private final EventLoopGroup group;
     private final EventLoopGroup priorityGroup;
+    private final EventLoopGroup controlGroup;
     private final EventLoopGroup searchGroup;
     private final EventLoopGroup commitGroup;
 
@@ -85,6 +86,7 @@ public final class NetworkThreads implements AutoCloseable {
         long pollNanos = pollInterval.toNanos();
         group = createGroup("network", threadCount, () -> Math.max(pollNanos, loadDelayNanos.getAsLong()));
         priorityGroup = createGroup("network-priority", 1, () -> pollNanos);
+        controlGroup = createGroup("network-control", 1, () -> pollNanos);
         commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 2), () -> loadDelayNanos.getAsLong() / 2);
         searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval::toNanos);
     }
@@ -96,6 +98,11 @@ public final class NetworkThreads implements AutoCloseable {
     /** Returns a loop outside {@link #getGroup}, for small messages that must not wait. Its thread starts on first use. */
     public EventLoop getPriorityLoop() {
         return priorityGroup.next();
+    }
+
+    /** Returns a loop outside {@link #getGroup} for the calls of the controller, so that client requests delay no heartbeat. */
+    public EventLoop getControlLoop() {
+        return controlGroup.next();
     }
 
     /** Returns the loops outside {@link #getGroup} for the steps of searches. Their threads start on first use. */
@@ -168,6 +175,7 @@ public final class NetworkThreads implements AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         priorityGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        controlGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         commitGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         searchGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }

@@ -249,6 +249,9 @@ public final class NettyTransport implements Transport {
         if (RpcMethod.hasPriority(methodId)) {
             return threads.getPriorityLoop();
         }
+        if (RpcMethod.isControlCall(methodId)) {
+            return threads.getControlLoop();
+        }
         if (RpcMethod.isCommitStep(methodId)) {
             return threads.getCommitGroup().next();
         }
@@ -261,8 +264,10 @@ public final class NettyTransport implements Transport {
             return localSearchCalls.trackCall(dispatchLocally(method, request), timeout);
         }
         CompletableFuture<R> result = new CompletableFuture<>();
-        EventLoop loop = NetworkThreads.chooseLoop(
-                RpcMethod.isCommitStep(method.id()) ? threads.getCommitGroup() : threads.getGroup());
+        EventLoop loop = RpcMethod.isControlCall(method.id())
+                ? threads.getControlLoop()
+                : NetworkThreads.chooseLoop(
+                        RpcMethod.isCommitStep(method.id()) ? threads.getCommitGroup() : threads.getGroup());
         loop.execute(() -> {
             Future<?> timeoutTask = loop.schedule(
                     () -> result.completeExceptionally(createLocalTimeout(timeout)),

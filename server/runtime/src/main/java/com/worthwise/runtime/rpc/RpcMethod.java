@@ -10,13 +10,14 @@ import com.google.protobuf.Parser;
  * The last two IDs of each block probe and relay its connection.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
- * their handlers must respond at once. Search methods share another such thread, and so do the steps of a commit: 100, 122 and 200.
+ * their handlers must respond at once. Search methods share another such thread, and so do those of the controller, and the steps of a commit: 100, 122 and 200.
  * Only the methods 340-344 can be
  * called from another timeline.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
         int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
     private static final int IDS_PER_BLOCK = 100;
+    private static final int CONTROL_BLOCK = 3;
     private static final int SEARCH_BLOCK = 6;
     private static final int COMMIT_BLOCK = 11;
     private static final int RAFT_MESSAGE_ID = 100;
@@ -35,6 +36,10 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
 
     static boolean hasPriority(int id) {
         return getBlock(id) == 0;
+    }
+
+    static boolean isControlCall(int id) {
+        return getBlock(id) == CONTROL_BLOCK;
     }
 
     static boolean isSearchStep(int id) {

@@ -74,6 +74,7 @@ class NodeServerTest {
             throw new RpcException(RpcStatus.MOVED, "moved", request.getValue());
         });
         transport.registerHandler(PRIORITY_ECHO, CompletableFuture::completedFuture);
+        transport.registerHandler(createMethod(300), CompletableFuture::completedFuture);
         transport.registerHandler(SEARCH_ECHO, request -> CompletableFuture.supplyAsync(() -> request));
         transport.registerHandler(IGNORE, _ -> new CompletableFuture<>());
         HttpHandler echo = request -> CompletableFuture.completedFuture(HttpResponse.ofJson(200, request.body()));
@@ -187,8 +188,8 @@ class NodeServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 601})
-    void servesPriorityAndSearchCallsWhileEveryOtherNetworkThreadIsBlocked(int methodId) {
+    @ValueSource(ints = {1, 300, 601})
+    void servesPriorityHeartbeatAndSearchCallsWhileEveryOtherNetworkThreadIsBlocked(int methodId) {
         RpcMethod<BytesValue, BytesValue> method = createMethod(methodId);
         NettyTransport client = createTransport("one");
         // These are in flight while the server moves the connection to its priority thread.
@@ -210,6 +211,11 @@ class NodeServerTest {
             assertThat(client.call(address, method, MESSAGE, TIMEOUT))
                     .succeedsWithin(TIMEOUT)
                     .isEqualTo(MESSAGE);
+            if (methodId == 300) {
+                // The leader of the controller sends its own heartbeats locally.
+                assertThat(transport.call("self:1", method, MESSAGE, TIMEOUT))
+                        .succeedsWithin(TIMEOUT);
+            }
             assertThat(ordinaryCall).isNotDone();
         } finally {
             release.complete(null);
