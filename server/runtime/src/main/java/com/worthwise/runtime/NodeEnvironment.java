@@ -68,7 +68,15 @@ public interface NodeEnvironment {
     /** Returns the pool, two threads for each core, for reads and parsing that a request waits for. */
     Executor getWorkerExecutor();
 
-    /** Returns a new such pool with {@code coreShare} threads for each core, and at least two, for work that would starve the first. */
+    /**
+     * Returns a new queue for tasks of a few milliseconds at most. It shares the threads of {@link #getWorkerExecutor}, and
+     * occupies at most {@code coreShare} of them for each core.
+     */
+    default Executor createWorkerQueue(double coreShare) {
+        return createWorkerPool(coreShare);
+    }
+
+    /** Returns a new pool with {@code coreShare} threads for each core, and at least two, for long tasks. */
     Executor createWorkerPool(double coreShare);
 
     /** Returns the pool for long or blocking work, such as flushes, compactions and index builds. */

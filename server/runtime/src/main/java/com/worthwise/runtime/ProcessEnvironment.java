@@ -77,10 +77,12 @@ public final class ProcessEnvironment implements NodeEnvironment {
             Executors.newCachedThreadPool(new DefaultThreadFactory("commit", true)), timer, clock, Integer.MAX_VALUE);
     private final Executor workerThreads = Executors.newCachedThreadPool(new DefaultThreadFactory("worker", true));
     // Its tasks wait for the disk for about half of their time.
-    private final Executor sharedWorkerPool = createWorkerPool(2);
+    private final Executor requestPool =
+            new WorkerPool(this::wakeWorker, timer, clock, countThreads(3), pacer::getDelayNanos);
+    private final Executor sharedWorkerQueue = createWorkerQueue(2);
     private final Executor workerExecutor = task -> {
         if (!WorkerContinuations.tryDeferTask(task)) {
-            sharedWorkerPool.execute(task);
+            sharedWorkerQueue.execute(task);
         }
     };
     // Callers bound their own number of background tasks, and a limit here would let a compaction delay an fsync.
@@ -202,10 +204,22 @@ public final class ProcessEnvironment implements NodeEnvironment {
     }
 
     @Override
+    public Executor createWorkerQueue(double coreShare) {
+        return wrapWorkerTasks(new LimitedExecutor(requestPool, countThreads(coreShare)));
+    }
+
+    @Override
     public Executor createWorkerPool(double coreShare) {
-        int threadCount = (int) (coreShare * Runtime.getRuntime().availableProcessors());
-        Executor pool = new WorkerPool(this::wakeWorker, timer, clock, Math.max(2, threadCount), pacer::getDelayNanos);
+        return wrapWorkerTasks(
+                new WorkerPool(this::wakeWorker, timer, clock, countThreads(coreShare), pacer::getDelayNanos));
+    }
+
+    private Executor wrapWorkerTasks(Executor pool) {
         return task -> pool.execute(() -> runTask(() -> WorkerContinuations.runTask(task)));
+    }
+
+    private static int countThreads(double coreShare) {
+        return Math.max(2, (int) (coreShare * Runtime.getRuntime().availableProcessors()));
     }
 
     @Override

@@ -66,7 +66,7 @@ final class ReadScheduler implements ReadAdmission {
         this.registry = registry;
         NodeEnvironment environment = context.environment();
         peerReadExecutor = environment.createWorkerPool(0.375);
-        diskWaitExecutor = environment.createWorkerPool(2);
+        diskWaitExecutor = environment.createWorkerQueue(1);
         maxReadCount = environment.getSettings().get(StoreSettings.MAX_QUEUED_READS);
         slots = new FairPool(maxReadCount);
         // The three stores share the budget.
@@ -77,7 +77,7 @@ final class ReadScheduler implements ReadAdmission {
             Executor executor = switch (cost) {
                 case LOOKUP -> environment.getWorkerExecutor();
                 // These threads also make the reads by key that follow a scan, and wait for the disk meanwhile.
-                case SHORT_SCAN -> environment.createWorkerPool(1.25);
+                case SHORT_SCAN -> environment.createWorkerQueue(1.25);
                 case LONG_SCAN -> environment.createWorkerPool(0.75);
                 case FULL_SCAN -> environment.createWorkerPool(0.375);
                 case SCAN_DURING_LOAD -> environment.createWorkerPool(0);
