@@ -18,14 +18,22 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 
 /**
- * Gives a short time slice to the threads that a search waits for. From Linux 6.12, such a thread preempts compilation,
- * compaction and catch-up when it wakes. Its share of the CPU stays the same, so this needs no privilege and starves
- * nothing. Threads are found by name, because the JVM creates some of them.
+ * Sets the time slice of each thread by how urgent its work is. From Linux 6.12, a thread that wakes preempts those with a longer
+ * slice. Its share of the CPU stays the same, so this needs no privilege and starves nothing. Threads are found by name, because
+ * the JVM creates some of them.
  */
 public final class TimeSlices {
-    private static final Pattern THREAD_NAME =
-            Pattern.compile("\\((network|worker|timer|scheduler|GC Thread|VM Thread)");
-    private static final long SLICE_NANOS = 500_000;
+    /** Messages, timers, Raft and the pauses of the collector, for which every request waits. */
+    private static final Pattern URGENT_THREAD_NAME = Pattern.compile(
+            "\\((network|timer|scheduler|heartbeat|controller|commit|raft|write-flusher|GC Thread|VM Thread)");
+
+    private static final long URGENT_SLICE_NANOS = 1_000_000;
+
+    /** Longer than most tasks, so that workers do not evict each other's data from the caches. */
+    private static final long WORKER_SLICE_NANOS = 4_000_000;
+
+    private static final long LOOP_SLICE_NANOS = 8_000_000;
+    private static final long BACKGROUND_SLICE_NANOS = 12_000_000;
     private static final long SCAN_INTERVAL_NANOS = 2_000_000_000;
     private static final String TASK_DIRECTORY = "/proc/self/task";
     private static final int SCHED_ATTR_BYTES = 48;
@@ -77,18 +85,28 @@ public final class TimeSlices {
             return;
         }
         String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
-        if (THREAD_NAME.matcher(stat).find() && fields[POLICY_INDEX].equals("0")) {
-            setSlice(Long.parseLong(threadId), Integer.parseInt(fields[NICE_INDEX]));
+        if (fields[POLICY_INDEX].equals("0")) {
+            setSlice(Long.parseLong(threadId), Integer.parseInt(fields[NICE_INDEX]), selectSliceNanos(stat));
         }
     }
 
-    private void setSlice(long threadId, int nice) {
+    private static long selectSliceNanos(String stat) {
+        if (URGENT_THREAD_NAME.matcher(stat).find()) {
+            return URGENT_SLICE_NANOS;
+        }
+        if (stat.contains("(worker")) {
+            return WORKER_SLICE_NANOS;
+        }
+        return stat.contains("(loop") ? LOOP_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
+    }
+
+    private void setSlice(long threadId, int nice, long sliceNanos) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
             attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
             attributes.set(JAVA_INT, 16, nice);
-            attributes.set(JAVA_LONG, 24, SLICE_NANOS);
+            attributes.set(JAVA_LONG, 24, sliceNanos);
             syscall.invokeExact(SystemCalls.Call.SCHED_SETATTR.getNumber(), threadId, attributes, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr for threadId=" + threadId, e);

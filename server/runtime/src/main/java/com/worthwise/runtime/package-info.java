@@ -10,8 +10,8 @@
  * <h2>Threads</h2>
  *
  * <p>Waking a thread costs more than most tasks, mainly because its caches are cold, so every layer batches its
- * wake-ups. {@link TimeSlices} gives the network, worker, timer and garbage collection threads a slice of 0.5 ms. The
- * load delay below is that of {@code timing.LoadPacer}.
+ * wake-ups. {@link TimeSlices} gives the threads of the network, timers, Raft and garbage collection a slice of 1 ms,
+ * workers 4 ms, event loops 8 ms and all others 12 ms. The load delay below is that of {@code timing.LoadPacer}.
  *
  * <ul>
  *   <li>Under load, each network thread polls at most once in each {@code network.poll_interval} or load delay,
@@ -22,11 +22,13 @@
  *       and encodes the response, unless the version check arrives later ({@link WorkerContinuations}).
  *   <li>One network thread for each 8 cores carries writes and Raft messages, and polls at most twice in each load
  *       delay. The write-ahead log and the gateway's rounds have a thread each.
+ *   <li>Heartbeats, the controller and their RPCs have a thread each, so they wait behind no client request.
  *   <li>Event loops borrow threads from one {@link WorkerPool}, and Raft groups from another. A further thread wakes
  *       when recent tasks predict a wait of 0.75 ms, or when a task has waited 3 ms. Except for Raft, half of the load
  *       delay is added to both.
- *   <li>Writes and reads by key share one such pool. There is one for each cost of scan, and one each for clustering,
- *       index loads and feed reads from disk.
+ *   <li>Writes, reads by key and short scans share one such pool, of three threads for each core, in which each kind has
+ *       a limit ({@link LimitedExecutor}). Each longer kind of scan has its own pool, and so have clustering, index loads
+ *       and feed reads from disk.
  *   <li>The timer rounds a deadline up to 2 ms or the load delay, or to 10 ms for delays from 25 ms, so that it falls
  *       between two network polls.
  * </ul>

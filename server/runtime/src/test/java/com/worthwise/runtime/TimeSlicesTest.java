@@ -1,6 +1,5 @@
 package com.worthwise.runtime;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -18,17 +17,21 @@ class TimeSlicesTest {
 
     @Test
     @Timeout(30)
-    void shortensTheSliceOfWorkersButNotOfBackgroundThreads() throws Exception {
-        long defaultNanos = readSliceNanos();
-        assumeTrue(defaultNanos > 0, "the kernel does not report se.slice");
-        try (ExecutorService background = createExecutor("background-1");
-                ExecutorService worker = createExecutor("worker-1")) {
-            background.submit(TimeSlicesTest::readSliceNanos).get();
-            TimeSlices.startAdjusting();
-            while (worker.submit(TimeSlicesTest::readSliceNanos).get() != 500_000) {
+    void givesUrgentThreadsShorterSlices() throws Exception {
+        assumeTrue(readSliceNanos() > 0, "the kernel does not report se.slice");
+        TimeSlices.startAdjusting();
+        waitForSlice("network-1", 1_000_000);
+        waitForSlice("raft-wal-1", 1_000_000);
+        waitForSlice("heartbeat-1", 1_000_000);
+        waitForSlice("worker-1", 4_000_000);
+        waitForSlice("background-1", 12_000_000);
+    }
+
+    private static void waitForSlice(String threadName, long expectedNanos) throws Exception {
+        try (ExecutorService thread = createExecutor(threadName)) {
+            while (thread.submit(TimeSlicesTest::readSliceNanos).get() != expectedNanos) {
                 Thread.sleep(50);
             }
-            assertThat(background.submit(TimeSlicesTest::readSliceNanos).get()).isEqualTo(defaultNanos);
         }
     }
 

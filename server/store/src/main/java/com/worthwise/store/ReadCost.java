@@ -1,6 +1,6 @@
 package com.worthwise.store;
 
-/** The order of magnitude of a read's duration. Each has its own queue and threads, so no read waits behind longer ones. */
+/** The order of magnitude of a read's duration. Each has its own queue, and the long ones their own threads, so no read waits behind them. */
 public enum ReadCost {
     /** Reads by key. They share the node's worker pool with writes. */
     LOOKUP,

@@ -213,8 +213,7 @@ class NodeServerTest {
                     .isEqualTo(MESSAGE);
             if (methodId == 300) {
                 // The leader of the controller sends its own heartbeats locally.
-                assertThat(transport.call("self:1", method, MESSAGE, TIMEOUT))
-                        .succeedsWithin(TIMEOUT);
+                assertThat(transport.call("self:1", method, MESSAGE, TIMEOUT)).succeedsWithin(TIMEOUT);
             }
             assertThat(ordinaryCall).isNotDone();
         } finally {
