@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import com.worthwise.extent.message.DocumentAccess;
 import com.worthwise.protocol.DocumentMatcher;
@@ -40,9 +39,10 @@ public final class AccessFilter {
 
     public AccessFilter(DocumentFilter filter) {
         matcher = new DocumentMatcher(filter);
-        principalHashes = LongOpenHashSet.toSetWithExpectedSize(
-                filter.getPrincipalsList().stream().mapToLong(AccessFilter::hashString),
-                4 * filter.getPrincipalsCount());
+        principalHashes = new LongOpenHashSet(2 * filter.getPrincipalsCount());
+        for (int index = 0; index < filter.getPrincipalsCount(); index++) {
+            principalHashes.add(hashString(filter.getPrincipals(index)));
+        }
         attributeNameHashes = matcher.hasConditions()
                 ? LongOpenHashSet.toSet(matcher.streamAttributeNames().mapToLong(AccessFilter::hashString))
                 : null;
@@ -62,16 +62,27 @@ public final class AccessFilter {
     }
 
     public boolean matchesAccess(ByteString encodedAccess) {
-        return accessResults.evaluateValue(encodedAccess);
+        encodedAccess.copyTo(reserveBuffer(encodedAccess.size()), 0);
+        return accessResults.evaluateValue(buffer, encodedAccess.size());
+    }
+
+    /** Like {@link #matchesAccess(ByteString)} for {@link DocumentList#getAccess}, but it allocates no copy. */
+    public boolean matchesAccess(DocumentList documents, int documentIndex) {
+        int sizeBytes = documents.getAccessBytes(documentIndex);
+        documents
+                .getBytes(documentIndex)
+                .get(documents.getAccessOffset(documentIndex), reserveBuffer(sizeBytes), 0, sizeBytes);
+        return accessResults.evaluateValue(buffer, sizeBytes);
+    }
+
+    private byte[] reserveBuffer(int sizeBytes) {
+        buffer = buffer.length < sizeBytes ? new byte[2 * sizeBytes] : buffer;
+        return buffer;
     }
 
     /** Decodes only a reader with the hash of a principal, and the attributes with the hash of a name in the filter. */
-    private boolean evaluateAccess(ByteString encodedAccess) {
-        if (buffer.length < encodedAccess.size()) {
-            buffer = new byte[2 * encodedAccess.size()];
-        }
-        encodedAccess.copyTo(buffer, 0);
-        CodedInputStream input = CodedInputStream.newInstance(buffer, 0, encodedAccess.size());
+    private boolean evaluateAccess(byte[] buffer, int sizeBytes) {
+        CodedInputStream input = CodedInputStream.newInstance(buffer, 0, sizeBytes);
         boolean readable = false;
         int testedBytes = 0;
         try {
@@ -96,9 +107,7 @@ public final class AccessFilter {
         } catch (IOException e) {
             throw createCorruption(e);
         }
-        return readable
-                && (attributeNameHashes == null
-                        || attributeResults.evaluateValue(UnsafeByteOperations.unsafeWrap(buffer, 0, testedBytes)));
+        return readable && (attributeNameHashes == null || attributeResults.evaluateValue(buffer, testedBytes));
     }
 
     /** {@code input} is at the start of an attribute, whose first field is its name unless that is empty. */
@@ -111,8 +120,9 @@ public final class AccessFilter {
         return HASHER.hashBytesToLong(buffer, offset, length);
     }
 
-    private boolean evaluateAttributes(ByteString encodedAccess) {
-        return matcher.matchesAttributes(parseAccess(encodedAccess).getAttributesList());
+    private boolean evaluateAttributes(byte[] bytes, int sizeBytes) {
+        return matcher.matchesAttributes(
+                parseAccess(ByteString.copyFrom(bytes, 0, sizeBytes)).getAttributesList());
     }
 
     private static long hashString(String value) {

@@ -13,31 +13,39 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A selection of an {@link EntryBuffer}, in key order. A header counts all its hashes as inherited. */
-public final class BufferedDocuments implements DocumentList {
+public final class BufferedDocuments extends DocumentList {
     /** Identifies this object in a cache, which must not keep it reachable. */
     public final Object cacheToken = new Object();
 
-    private final EntryBuffer.Selection selection;
     private final EntryLog log;
-    private final int[] slotIndexes;
+
     private final ByteBuffer documentHashes;
+
+    /** By document: the address of its header, or the complement of that of another record with its key. */
+    private final int[] addresses;
+
     private final int[] firstItemIndexes;
     private final IntArrayList itemAddresses;
     private @Nullable MemorySegment summary;
 
     BufferedDocuments(EntryBuffer.Selection selection) {
-        this.selection = selection;
+
         log = selection.log();
         int count = selection.getSlotCount();
-        slotIndexes = new int[count];
+        int[] slotIndexes = new int[count];
         Arrays.setAll(slotIndexes, index -> index);
         IntArrays.quickSort(slotIndexes, selection::compareSlots);
         documentHashes = ByteBuffer.allocate(count * Long.BYTES);
+        addresses = new int[count];
         firstItemIndexes = new int[count + 1];
         itemAddresses = new IntArrayList(2 * count);
         int[] nodes = selection.nodes();
         for (int index = 0; index < count; index++) {
             documentHashes.putLong(selection.getHash(slotIndexes[index], EntryBuffer.DOCUMENT_HASH));
+            int headerAddress = selection.getField(slotIndexes[index], EntryBuffer.HEADER_ADDRESS);
+            addresses[index] = headerAddress == EntryBuffer.NONE
+                    ? ~selection.getField(slotIndexes[index], EntryBuffer.KEY_ADDRESS)
+                    : headerAddress;
             int node = selection.getField(slotIndexes[index], EntryBuffer.FIRST_NODE);
             for (; node != EntryBuffer.NONE; node = nodes[node + EntryBuffer.NEXT_NODE]) {
                 itemAddresses.add(nodes[node + EntryBuffer.ITEM_ADDRESS]);
@@ -80,7 +88,7 @@ public final class BufferedDocuments implements DocumentList {
 
     @Override
     public byte[] copyKey(int documentIndex) {
-        return log.copyKey(getKeyAddress(slotIndexes[documentIndex]));
+        return log.copyKey(getKeyAddress(documentIndex));
     }
 
     byte[] copyItem(int itemIndex) {
@@ -100,7 +108,7 @@ public final class BufferedDocuments implements DocumentList {
 
     @Override
     public int getDocumentCount() {
-        return slotIndexes.length;
+        return addresses.length;
     }
 
     @Override
@@ -110,7 +118,7 @@ public final class BufferedDocuments implements DocumentList {
 
     @Override
     public int findDocument(long documentHash) {
-        return SortedHashes.findHash(documentHashes, 0, slotIndexes.length, documentHash);
+        return SortedHashes.findHash(documentHashes, 0, addresses.length, documentHash);
     }
 
     @Override
@@ -137,7 +145,7 @@ public final class BufferedDocuments implements DocumentList {
 
     @Override
     public int getChunkTag(int itemIndex) {
-        return DocumentList.getChunkTag(log.getItemHash(itemAddresses.getInt(itemIndex)));
+        return (int) (getHashHigh(itemIndex) >>> Integer.SIZE);
     }
 
     @Override
@@ -147,15 +155,47 @@ public final class BufferedDocuments implements DocumentList {
     }
 
     @Override
-    public ChunkHash getInheritedHash(int documentIndex, int hashIndex) {
-        return log.getListedHash(getHeaderAddress(documentIndex), hashIndex);
+    public ByteBuffer getBytes(int documentIndex) {
+        return log.getBlock(getKeyAddress(documentIndex));
     }
 
-    private int getKeyAddress(int slotIndex) {
-        return selection.getField(slotIndex, EntryBuffer.KEY_ADDRESS);
+    @Override
+    public int getIdOffset(int documentIndex) {
+        return log.getIdOffset(getKeyAddress(documentIndex));
+    }
+
+    @Override
+    public int getAccessOffset(int documentIndex) {
+        return getInheritedOffset(documentIndex) + getInheritedCount(documentIndex) * ChunkHash.BYTES;
+    }
+
+    @Override
+    public int getAccessBytes(int documentIndex) {
+        int address = getHeaderAddress(documentIndex);
+        return address == EntryBuffer.NONE ? 0 : log.getValueEnd(address) - getAccessOffset(documentIndex);
+    }
+
+    @Override
+    int getInheritedOffset(int documentIndex) {
+        int address = getHeaderAddress(documentIndex);
+        return address == EntryBuffer.NONE ? 0 : log.getHashOffset(address, 0);
+    }
+
+    /** Returns {@link ChunkHash#high} of the item at {@code itemIndex}. */
+    public long getHashHigh(int itemIndex) {
+        return log.getHashHigh(itemAddresses.getInt(itemIndex));
+    }
+
+    public long getHashLow(int itemIndex) {
+        return log.getHashLow(itemAddresses.getInt(itemIndex));
+    }
+
+    private int getKeyAddress(int documentIndex) {
+        int address = addresses[documentIndex];
+        return address < 0 ? ~address : address;
     }
 
     private int getHeaderAddress(int documentIndex) {
-        return selection.getField(slotIndexes[documentIndex], EntryBuffer.HEADER_ADDRESS);
+        return Math.max(addresses[documentIndex], EntryBuffer.NONE);
     }
 }

@@ -6,8 +6,6 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -25,8 +23,10 @@ public final class DocumentEntry {
             ? Long.compareUnsigned(left.low(), right.low())
             : Long.compareUnsigned(left.high(), right.high());
 
-    private static final Comparator<byte[]> ITEM_ORDER =
-            (left, right) -> Arrays.compareUnsigned(left, 0, ChunkHash.BYTES, right, 0, ChunkHash.BYTES);
+    private static final Comparator<byte[]> ITEM_ORDER = (left, right) -> {
+        int offset = KeyBytes.getLong(left, 0) == KeyBytes.getLong(right, 0) ? Long.BYTES : 0;
+        return Long.compareUnsigned(KeyBytes.getLong(left, offset), KeyBytes.getLong(right, offset));
+    };
     private static final int FIXED_HEAP_BYTES = 224;
     private static final int ELEMENT_HEAP_BYTES = 28;
 
@@ -64,8 +64,7 @@ public final class DocumentEntry {
 
     /** Returns the hash of the item that starts at {@code offset}. */
     public static ChunkHash getItemHash(byte[] bytes, int offset) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, ChunkHash.BYTES);
-        return new ChunkHash(buffer.getLong(), buffer.getLong());
+        return new ChunkHash(KeyBytes.getLong(bytes, offset), KeyBytes.getLong(bytes, offset + Long.BYTES));
     }
 
     public static byte[] getPrefixEnd(ByteString prefix) {
@@ -89,7 +88,7 @@ public final class DocumentEntry {
     }
 
     boolean isWorkspaceDeletion() {
-        return Keys.isWorkspaceBoundary(getKey());
+        return KeyBytes.isWorkspaceKey(key);
     }
 
     /** Returns true if the entry has no effect unless there is an older layer. */
@@ -97,28 +96,57 @@ public final class DocumentEntry {
         return inheritedHashes.isEmpty() && items.isEmpty();
     }
 
-    private boolean inheritsHash(ChunkHash hash) {
-        return Collections.binarySearch(inheritedHashes, hash, HASH_ORDER) >= 0;
+    void writeInheritedHashes(ByteBuffer target) {
+        for (int index = 0; index < inheritedHashes.size(); index++) {
+            ChunkHash hash = inheritedHashes.get(index);
+            target.putLong(hash.high()).putLong(hash.low());
+        }
+    }
+
+    /** Returns the index of the first inherited hash from {@code startIndex} on that is not below that of {@code item}. */
+    private int skipInheritedHashes(int startIndex, byte[] item) {
+        int index = startIndex;
+        while (index < inheritedHashes.size() && compareHash(inheritedHashes.get(index), item) < 0) {
+            index++;
+        }
+        return index;
+    }
+
+    private static int compareHash(ChunkHash hash, byte[] item) {
+        long high = KeyBytes.getLong(item, 0);
+        return hash.high() == high
+                ? Long.compareUnsigned(hash.low(), KeyBytes.getLong(item, Long.BYTES))
+                : Long.compareUnsigned(hash.high(), high);
     }
 
     /** Returns the entry that has the effect of {@code older} followed by this one. */
     public DocumentEntry mergeWithOlder(DocumentEntry older) {
-        List<byte[]> mergedItems = new ArrayList<>(items);
-        for (byte[] item : older.items) {
+        List<byte[]> mergedItems = new ArrayList<>(items.size() + older.items.size());
+        int ownIndex = 0;
+        int hashIndex = 0;
+        for (int olderIndex = 0; olderIndex < older.items.size(); olderIndex++) {
+            byte[] item = older.items.get(olderIndex);
+            boolean replaced = false;
+            for (int order; ownIndex < items.size() && (order = ITEM_ORDER.compare(items.get(ownIndex), item)) <= 0; ) {
+                replaced = order == 0;
+                mergedItems.add(items.get(ownIndex++));
+            }
+            hashIndex = skipInheritedHashes(hashIndex, item);
             if (version == NO_HEADER
-                    ? Collections.binarySearch(items, item, ITEM_ORDER) < 0
-                    : inheritsHash(DocumentEntry.getItemHash(item))) {
+                    ? !replaced
+                    : hashIndex < inheritedHashes.size() && compareHash(inheritedHashes.get(hashIndex), item) == 0) {
                 mergedItems.add(item);
             }
         }
-        mergedItems.sort(ITEM_ORDER);
+        while (ownIndex < items.size()) {
+            mergedItems.add(items.get(ownIndex++));
+        }
         DocumentEntry header = version == NO_HEADER ? older : this;
         List<ChunkHash> remainingHashes = new ArrayList<>();
         int itemIndex = 0;
         for (ChunkHash hash : header.inheritedHashes) {
-            int order = -1;
-            while (itemIndex < mergedItems.size()
-                    && (order = HASH_ORDER.compare(DocumentEntry.getItemHash(mergedItems.get(itemIndex)), hash)) < 0) {
+            int order = 1;
+            while (itemIndex < mergedItems.size() && (order = compareHash(hash, mergedItems.get(itemIndex))) > 0) {
                 itemIndex++;
             }
             if (order != 0) {

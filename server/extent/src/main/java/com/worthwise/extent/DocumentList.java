@@ -3,48 +3,58 @@ package com.worthwise.extent;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.ChunkHash;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
-/** Some documents of one workspace in one layer, in key order. Their items are numbered consecutively. */
-public interface DocumentList {
+/** Some documents of one workspace in one layer, in key order. Their items are numbered consecutively. Comparisons read them in place. */
+public abstract sealed class DocumentList permits BufferedDocuments, StoredDocuments {
     /** Returns the hash of the document ID in {@code key}, which starts with a document key. */
-    static long getDocumentHash(ByteString key) {
+    public static long getDocumentHash(ByteString key) {
         return Keys.getDocumentHash(key);
     }
 
-    static int getChunkTag(ChunkHash hash) {
+    public static int getChunkTag(ChunkHash hash) {
         return hash.getTag();
     }
 
-    int getDocumentCount();
+    public abstract int getDocumentCount();
 
-    long getDocumentHash(int documentIndex);
+    public abstract long getDocumentHash(int documentIndex);
 
-    byte[] copyKey(int documentIndex);
+    public abstract byte[] copyKey(int documentIndex);
 
     /** Returns {@link DocumentEntry#NO_HEADER} if the layer only adds items to the document. */
-    long getVersion(int documentIndex);
+    public abstract long getVersion(int documentIndex);
 
-    ByteString getAccess(int documentIndex);
+    public abstract ByteString getAccess(int documentIndex);
 
     /** Returns a number that is equal for two documents of this list only if their accesses are. */
-    long getAccessId(int documentIndex);
+    public abstract long getAccessId(int documentIndex);
 
     /** {@code documentIndex} can be the document count, which gives the item count. */
-    int getFirstItemIndex(int documentIndex);
+    public abstract int getFirstItemIndex(int documentIndex);
 
-    int getChunkTag(int itemIndex);
+    public abstract int getChunkTag(int itemIndex);
 
-    int getInheritedCount(int documentIndex);
+    public abstract int getInheritedCount(int documentIndex);
 
-    ChunkHash getInheritedHash(int documentIndex, int hashIndex);
+    /** Returns the big-endian buffer to which the offsets of a document refer. It is shared, so only absolute reads are allowed. */
+    public abstract ByteBuffer getBytes(int documentIndex);
+
+    /** Returns the offset of the ID's length less 1, which the ID follows. */
+    public abstract int getIdOffset(int documentIndex);
+
+    public abstract int getAccessOffset(int documentIndex);
+
+    public abstract int getAccessBytes(int documentIndex);
+
+    abstract int getInheritedOffset(int documentIndex);
 
     /** Returns the first index below {@code count} for which the monotonic {@code predicate} holds, or the count. */
-    static int findFirstIndex(int count, IntPredicate predicate) {
+    public static int findFirstIndex(int count, IntPredicate predicate) {
         int low = 0;
         for (int high = count; low < high; ) {
             int middle = (low + high) >>> 1;
@@ -58,15 +68,48 @@ public interface DocumentList {
     }
 
     /** Returns the index of the first document whose hash is not below the unsigned {@code documentHash}. */
-    int findDocument(long documentHash);
+    public abstract int findDocument(long documentHash);
 
     /** Returns the index of the first document whose key is not below {@code key}. */
-    default int findKey(byte[] key) {
+    public final int findKey(byte[] key) {
         return findFirstIndex(getDocumentCount(), index -> Arrays.compareUnsigned(copyKey(index), key) >= 0);
     }
 
+    /** Returns the index of the document at {@code otherIndex} of {@code other}, a list of the same workspace, or -1. */
+    public final int findSameDocument(DocumentList other, int otherIndex) {
+        long documentHash = other.getDocumentHash(otherIndex);
+        for (int index = findDocument(documentHash);
+                index < getDocumentCount() && getDocumentHash(index) == documentHash;
+                index++) {
+            if (hasEqualId(index, other, otherIndex)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    final boolean hasEqualId(int documentIndex, DocumentList other, int otherIndex) {
+        ByteBuffer bytes = getBytes(documentIndex);
+        ByteBuffer otherBytes = other.getBytes(otherIndex);
+        int offset = getIdOffset(documentIndex);
+        int otherOffset = other.getIdOffset(otherIndex);
+        if (bytes.get(offset) != otherBytes.get(otherOffset)) {
+            return false;
+        }
+        int endIndex = 2 + Byte.toUnsignedInt(bytes.get(offset));
+        int index = 1;
+        while (index + Long.BYTES <= endIndex
+                && bytes.getLong(offset + index) == otherBytes.getLong(otherOffset + index)) {
+            index += Long.BYTES;
+        }
+        while (index < endIndex && bytes.get(offset + index) == otherBytes.get(otherOffset + index)) {
+            index++;
+        }
+        return index == endIndex;
+    }
+
     /** Returns the index of the document that has the item at {@code itemIndex}. */
-    default int findItemDocument(int itemIndex) {
+    public final int findItemDocument(int itemIndex) {
         int low = 0;
         for (int count = getDocumentCount(); count > 1; count -= count / 2) {
             low += getFirstItemIndex(low + count / 2) <= itemIndex ? count / 2 : 0;
@@ -74,20 +117,35 @@ public interface DocumentList {
         return low;
     }
 
-    default DocumentEntry decodeEntry(int documentIndex, List<byte[]> items) {
-        List<ChunkHash> hashes = new ArrayList<>();
-        for (int index = 0, count = getInheritedCount(documentIndex); index < count; index++) {
-            hashes.add(getInheritedHash(documentIndex, index));
-        }
-        return new DocumentEntry(
-                copyKey(documentIndex), getVersion(documentIndex), getAccess(documentIndex), hashes, items);
+    public final DocumentEntry decodeEntry(int documentIndex, List<byte[]> items) {
+        return decodeEntry(documentIndex, copyKey(documentIndex), items);
     }
 
-    /** Returns the document's first inherited hash that is not below {@code hash}, or null. */
-    default @Nullable ChunkHash findInheritedHash(int documentIndex, ChunkHash hash) {
+    final DocumentEntry decodeEntry(int documentIndex, byte[] key, List<byte[]> items) {
         int count = getInheritedCount(documentIndex);
-        int found = findFirstIndex(
-                count, index -> DocumentEntry.HASH_ORDER.compare(getInheritedHash(documentIndex, index), hash) >= 0);
-        return found == count ? null : getInheritedHash(documentIndex, found);
+        List<ChunkHash> hashes = count == 0 ? List.of() : new ArrayList<>(count);
+        ByteBuffer bytes = getBytes(documentIndex);
+        for (int offset = getInheritedOffset(documentIndex); hashes.size() < count; offset += ChunkHash.BYTES) {
+            hashes.add(new ChunkHash(bytes.getLong(offset), bytes.getLong(offset + Long.BYTES)));
+        }
+        return new DocumentEntry(key, getVersion(documentIndex), getAccess(documentIndex), hashes, items);
+    }
+
+    /** {@code high} and {@code low} are those of a {@link ChunkHash}. */
+    public final boolean inheritsHash(int documentIndex, long high, long low) {
+        return SortedHashes.containsChunkHash(
+                getBytes(documentIndex),
+                getInheritedOffset(documentIndex),
+                getInheritedCount(documentIndex),
+                high,
+                low);
+    }
+
+    public final boolean inheritsTag(int documentIndex, int tag) {
+        ByteBuffer bytes = getBytes(documentIndex);
+        int offset = getInheritedOffset(documentIndex);
+        int count = getInheritedCount(documentIndex);
+        int found = SortedHashes.findChunkHash(bytes, offset, count, (long) tag << Integer.SIZE, 0);
+        return found < count && bytes.getInt(offset + found * ChunkHash.BYTES) == tag;
     }
 }

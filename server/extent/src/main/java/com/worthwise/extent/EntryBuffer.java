@@ -1,12 +1,9 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.ChunkHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -146,13 +143,14 @@ public final class EntryBuffer {
 
     /** Adds a header of {@link EntryLog#encodeHeader}. With a workspace key, it deletes that workspace. */
     public void addHeader(byte[] key, byte[] header) {
-        if (Keys.isWorkspaceBoundary(UnsafeByteOperations.unsafeWrap(key))) {
+        if (KeyBytes.isWorkspaceKey(key)) {
             removeWorkspace(key);
         }
         int address = appendRecord(false, key, header);
         int slot = moveToNewSlot(key, address);
         slots.set(slot + HEADER_ADDRESS, address);
-        retainItems(slot, itemAddress -> log.listsHash(address, log.getItemHash(itemAddress)));
+        retainItems(
+                slot, itemAddress -> log.listsHash(address, log.getHashHigh(itemAddress), log.getHashLow(itemAddress)));
     }
 
     public void addItem(byte[] documentKey, byte[] item) {
@@ -168,7 +166,8 @@ public final class EntryBuffer {
         int slot = findSlot(documentKey);
         int node = slot == NONE ? NONE : slots.getInt(slot + FIRST_NODE);
         while (node != NONE
-                && !log.getItemHash(nodes.getInt(node + ITEM_ADDRESS)).equals(hash)) {
+                && (log.getHashHigh(nodes.getInt(node + ITEM_ADDRESS)) != hash.high()
+                        || log.getHashLow(nodes.getInt(node + ITEM_ADDRESS)) != hash.low())) {
             node = nodes.getInt(node + NEXT_NODE);
         }
         return node == NONE ? null : log.copyValue(nodes.getInt(node + ITEM_ADDRESS));
@@ -178,17 +177,24 @@ public final class EntryBuffer {
     boolean endsItem(byte[] documentKey, ChunkHash hash) {
         int slot = findSlot(documentKey);
         int address = slot == NONE ? NONE : slots.getInt(slot + HEADER_ADDRESS);
-        return (address != NONE && !log.listsHash(address, hash))
-                || deletesWorkspace(Arrays.copyOf(documentKey, getWorkspaceKeyBytes(documentKey)));
+        return (address != NONE && !log.listsHash(address, hash.high(), hash.low()))
+                || deletesWorkspace(Arrays.copyOf(documentKey, KeyBytes.getWorkspaceKeyBytes(documentKey, 0)));
     }
 
     int countItems(byte[] workspaceKey) {
         int[] count = {0};
-        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
-            for (int node = slots.getInt(slot + FIRST_NODE); node != NONE; node = nodes.getInt(node + NEXT_NODE)) {
-                count[0]++;
-            }
-        });
+        visitSlots(
+                firstSlotsByWorkspace.get(KeyBytes.getLong(workspaceKey, 0)),
+                NEXT_IN_WORKSPACE,
+                0,
+                workspaceKey,
+                slot -> {
+                    for (int node = slots.getInt(slot + FIRST_NODE);
+                            node != NONE;
+                            node = nodes.getInt(node + NEXT_NODE)) {
+                        count[0]++;
+                    }
+                });
         return count[0];
     }
 
@@ -205,11 +211,16 @@ public final class EntryBuffer {
     Selection selectWorkspace(byte[] workspaceKey, boolean withDeletion) {
         Selection selection = createSelection();
         int excludedSlot = withDeletion ? NONE : findSlot(workspaceKey);
-        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
-            if (slot != excludedSlot) {
-                selectSlot(slot, selection);
-            }
-        });
+        visitSlots(
+                firstSlotsByWorkspace.get(KeyBytes.getLong(workspaceKey, 0)),
+                NEXT_IN_WORKSPACE,
+                0,
+                workspaceKey,
+                slot -> {
+                    if (slot != excludedSlot) {
+                        selectSlot(slot, selection);
+                    }
+                });
         return selection;
     }
 
@@ -220,7 +231,7 @@ public final class EntryBuffer {
         if (summary != null && findSlot(key) < summary.endSlot) {
             Selection selection = createSelection();
             visitSlots(
-                    firstSlotsByWorkspace.get(readHash(key, 0)),
+                    firstSlotsByWorkspace.get(KeyBytes.getLong(key, 0)),
                     NEXT_IN_WORKSPACE,
                     summary.endSlot,
                     key,
@@ -248,7 +259,7 @@ public final class EntryBuffer {
                 selectSlot(slot, selection);
             }
         };
-        long workspaceHash = readHash(workspaceKey, 0);
+        long workspaceHash = KeyBytes.getLong(workspaceKey, 0);
         for (long documentHash : documentHashes) {
             visitSlots(
                     firstSlotsByHashes.get(workspaceHash + documentHash),
@@ -280,24 +291,29 @@ public final class EntryBuffer {
         boolean allMatch = linkField == NEXT_IN_WORKSPACE
                 && !hasWorkspaceCollision
                 && firstSlot != NONE
-                && log.hasKeyPrefix(slots.getInt(firstSlot + KEY_ADDRESS), workspaceKey);
+                && log.hasWorkspace(slots.getInt(firstSlot + KEY_ADDRESS), workspaceKey);
         for (int slot = firstSlot, previous = firstSlot; slot >= minSlot; slot = slots.getInt(slot + linkField)) {
             if (!isUsed(slot)) {
                 slots.set(previous + linkField, slots.getInt(slot + linkField));
                 continue;
             }
             previous = slot;
-            if (allMatch || log.hasKeyPrefix(slots.getInt(slot + KEY_ADDRESS), workspaceKey)) {
+            if (allMatch || log.hasWorkspace(slots.getInt(slot + KEY_ADDRESS), workspaceKey)) {
                 visitor.accept(slot);
             }
         }
     }
 
     private void removeWorkspace(byte[] workspaceKey) {
-        visitSlots(firstSlotsByWorkspace.get(readHash(workspaceKey, 0)), NEXT_IN_WORKSPACE, 0, workspaceKey, slot -> {
-            slots.set(slot + HEADER_ADDRESS, NONE);
-            retainItems(slot, _ -> false);
-        });
+        visitSlots(
+                firstSlotsByWorkspace.get(KeyBytes.getLong(workspaceKey, 0)),
+                NEXT_IN_WORKSPACE,
+                0,
+                workspaceKey,
+                slot -> {
+                    slots.set(slot + HEADER_ADDRESS, NONE);
+                    retainItems(slot, _ -> false);
+                });
     }
 
     /** Builds a new list, because selections may be reading the present one. */
@@ -324,7 +340,7 @@ public final class EntryBuffer {
 
     private int findSlot(byte[] key) {
         int slot = firstSlotsByHashes.get(combineHashes(key));
-        while (slot != NONE && !Arrays.equals(log.copyKey(slots.getInt(slot + KEY_ADDRESS)), key)) {
+        while (slot != NONE && !log.hasKey(slots.getInt(slot + KEY_ADDRESS), key)) {
             slot = slots.getInt(slot + NEXT_WITH_EQUAL_HASHES);
         }
         return slot;
@@ -333,33 +349,26 @@ public final class EntryBuffer {
     private int moveToNewSlot(byte[] key, int keyAddress) {
         int previous = findSlot(key);
         int slot = slots.size();
-        int nextInWorkspace = firstSlotsByWorkspace.put(readHash(key, 0), slot);
+        int nextInWorkspace = firstSlotsByWorkspace.put(KeyBytes.getLong(key, 0), slot);
         int nextWithEqualHashes = firstSlotsByHashes.put(combineHashes(key), slot);
-        hasWorkspaceCollision |= nextInWorkspace != NONE
-                && !log.hasKeyPrefix(
-                        slots.getInt(nextInWorkspace + KEY_ADDRESS), Arrays.copyOf(key, getWorkspaceKeyBytes(key)));
+        hasWorkspaceCollision |=
+                nextInWorkspace != NONE && !log.hasWorkspace(slots.getInt(nextInWorkspace + KEY_ADDRESS), key);
         slots.add(keyAddress);
         slots.add(previous == NONE ? NONE : slots.set(previous + HEADER_ADDRESS, NONE));
         slots.add(previous == NONE ? NONE : slots.set(previous + FIRST_NODE, NONE));
-        for (long hash : new long[] {readHash(key, 0), combineHashes(key) - readHash(key, 0)}) {
-            slots.add((int) (hash >>> Integer.SIZE));
-            slots.add((int) hash);
-        }
+        addHash(KeyBytes.getLong(key, 0));
+        addHash(KeyBytes.getDocumentHash(key));
         slots.add(nextInWorkspace);
         slots.add(nextWithEqualHashes);
         return slot;
     }
 
+    private void addHash(long hash) {
+        slots.add((int) (hash >>> Integer.SIZE));
+        slots.add((int) hash);
+    }
+
     private static long combineHashes(byte[] key) {
-        int workspaceKeyBytes = getWorkspaceKeyBytes(key);
-        return readHash(key, 0) + (key.length == workspaceKeyBytes ? 0 : readHash(key, workspaceKeyBytes));
-    }
-
-    private static int getWorkspaceKeyBytes(byte[] key) {
-        return Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key)).size();
-    }
-
-    private static long readHash(byte[] key, int offset) {
-        return ByteBuffer.wrap(key).getLong(offset);
+        return KeyBytes.getLong(key, 0) + KeyBytes.getDocumentHash(key);
     }
 }

@@ -65,7 +65,7 @@ final class EntryLog {
         List<ChunkHash> hashes = header.inheritedHashes;
         ByteBuffer value = ByteBuffer.allocate(HASHES_OFFSET + hashes.size() * ChunkHash.BYTES + header.access.size());
         value.putLong(header.version).putInt(hashes.size());
-        hashes.forEach(hash -> value.putLong(hash.high()).putLong(hash.low()));
+        header.writeInheritedHashes(value);
         header.access.copyTo(value);
         return value.array();
     }
@@ -99,11 +99,12 @@ final class EntryLog {
         }
         ByteBuffer block = blocks[blocks.length - 1];
         int offset = block.position();
+        int address = Math.multiplyExact(blocks.length - 1, 1 << OFFSET_BITS) + offset;
         block.put((byte) (item ? 1 : 0)).putChar((char) key.length).putInt(value.length);
         block.put(key).put(value);
-        checksum.update(block.slice(offset, recordBytes));
+        checksum.update(getArray(address), offset, recordBytes);
         sizeBytes += recordBytes;
-        return Math.multiplyExact(blocks.length - 1, 1 << OFFSET_BITS) + offset;
+        return address;
     }
 
     synchronized JournalPosition.Builder describeEnd() {
@@ -146,14 +147,23 @@ final class EntryLog {
         return Arrays.copyOfRange(getArray(address), getValueStart(address), getValueEnd(address));
     }
 
-    long readKeyHash(int address, int keyOffset) {
-        return getBlock(address).getLong(getKeyStart(address) + keyOffset);
+    boolean hasKey(int address, byte[] key) {
+        return Arrays.equals(getArray(address), getKeyStart(address), getValueStart(address), key, 0, key.length);
     }
 
-    boolean hasKeyPrefix(int address, byte[] prefix) {
+    /** Returns the offset of the length of the document ID in the record's key. */
+    int getIdOffset(int address) {
+        return getKeyStart(address)
+                + KeyBytes.getWorkspaceKeyBytes(getArray(address), getKeyStart(address))
+                + Long.BYTES;
+    }
+
+    /** Returns true if the record belongs to the workspace with which {@code key} starts. */
+    boolean hasWorkspace(int address, byte[] key) {
         int start = getKeyStart(address);
-        int end = Math.min(start + prefix.length, getValueStart(address));
-        return Arrays.equals(getArray(address), start, end, prefix, 0, prefix.length);
+        int prefixBytes = KeyBytes.getWorkspaceKeyBytes(key, 0);
+        int end = Math.min(start + prefixBytes, getValueStart(address));
+        return Arrays.equals(getArray(address), start, end, key, 0, prefixBytes);
     }
 
     int compareKeys(int left, int right) {
@@ -166,8 +176,12 @@ final class EntryLog {
                 getValueStart(right));
     }
 
-    ChunkHash getItemHash(int itemAddress) {
-        return DocumentEntry.getItemHash(getArray(itemAddress), getValueStart(itemAddress));
+    long getHashHigh(int itemAddress) {
+        return getBlock(itemAddress).getLong(getValueStart(itemAddress));
+    }
+
+    long getHashLow(int itemAddress) {
+        return getBlock(itemAddress).getLong(getValueStart(itemAddress) + Long.BYTES);
     }
 
     long getVersion(int headerAddress) {
@@ -178,15 +192,9 @@ final class EntryLog {
         return getBlock(headerAddress).getInt(getValueStart(headerAddress) + Long.BYTES);
     }
 
-    ChunkHash getListedHash(int headerAddress, int hashIndex) {
-        return DocumentEntry.getItemHash(getArray(headerAddress), getHashOffset(headerAddress, hashIndex));
-    }
-
-    boolean listsHash(int headerAddress, ChunkHash hash) {
-        int count = getHashCount(headerAddress);
-        int found = DocumentList.findFirstIndex(
-                count, index -> DocumentEntry.HASH_ORDER.compare(getListedHash(headerAddress, index), hash) >= 0);
-        return found < count && getListedHash(headerAddress, found).equals(hash);
+    boolean listsHash(int headerAddress, long high, long low) {
+        return SortedHashes.containsChunkHash(
+                getBlock(headerAddress), getHashOffset(headerAddress, 0), getHashCount(headerAddress), high, low);
     }
 
     ByteString getAccess(int headerAddress) {
@@ -194,11 +202,11 @@ final class EntryLog {
         return UnsafeByteOperations.unsafeWrap(getArray(headerAddress), start, getValueEnd(headerAddress) - start);
     }
 
-    private int getHashOffset(int headerAddress, int hashIndex) {
+    int getHashOffset(int headerAddress, int hashIndex) {
         return getValueStart(headerAddress) + HASHES_OFFSET + hashIndex * ChunkHash.BYTES;
     }
 
-    private ByteBuffer getBlock(int address) {
+    ByteBuffer getBlock(int address) {
         return blocks[address >>> OFFSET_BITS];
     }
 

@@ -27,7 +27,9 @@ public record EntryReference(DocumentSource source, int documentIndex) {
     public EntryReference selectHeader(List<EntryReference> entries) {
         for (EntryReference entry : entries) {
             if (entry.getVersion() != DocumentEntry.NO_HEADER
-                    && (entry.isSameEntry(this) || entry.getKey().equals(getKey()))) {
+                    && (entry.isSameEntry(this)
+                            || source.documents.hasEqualId(
+                                    documentIndex, entry.source.documents, entry.documentIndex))) {
                 return entry;
             }
         }
@@ -49,18 +51,13 @@ public record EntryReference(DocumentSource source, int documentIndex) {
 
     /** Returns false if the document's item at {@code itemIndex} of {@code holder} has ended. It reads no record. */
     public boolean mayKeepItem(DocumentSource holder, int itemIndex) {
-        if (holder.layerIndex <= source.layerIndex) {
-            return true;
-        }
-        int tag = holder.documents.getChunkTag(itemIndex);
-        ChunkHash inherited =
-                source.documents.findInheritedHash(documentIndex, new ChunkHash((long) tag << Integer.SIZE, 0));
-        return inherited != null && DocumentList.getChunkTag(inherited) == tag;
+        return holder.layerIndex <= source.layerIndex
+                || source.documents.inheritsTag(documentIndex, holder.documents.getChunkTag(itemIndex));
     }
 
     /** Returns true if the document's item with {@code hash} in {@code holder} is live. */
     public boolean keepsItem(DocumentSource holder, ChunkHash hash) {
         return holder.layerIndex <= source.layerIndex
-                || hash.equals(source.documents.findInheritedHash(documentIndex, hash));
+                || source.documents.inheritsHash(documentIndex, hash.high(), hash.low());
     }
 }

@@ -1,7 +1,6 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.file.SegmentFile;
@@ -101,26 +100,43 @@ public final class ExtentDirectory {
     }
 
     public ExtentEntry getExtent(SegmentFile file, int index) {
-        CodedInputStream input = CodedInputStream.newInstance(
-                copyBytes(getIdEnd(index), index + 1 == extentCount ? entries.capacity() : getEntryOffset(index + 1)));
-        try {
-            long offset = input.readUInt64();
-            int itemCount = input.readUInt32();
-            int documentBytes = input.readUInt32();
-            int[] sizes = new int[hasFlag(index, HAS_FOUR_SIZES) ? 4 : 2];
-            for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
-                sizes[sizeIndex] = input.readUInt32();
+        int position = getIdEnd(index);
+        long offset = readVarint(position);
+        position += CodedOutputStream.computeUInt64SizeNoTag(offset);
+        int itemCount = (int) readVarint(position);
+        position += CodedOutputStream.computeUInt32SizeNoTag(itemCount);
+        int documentBytes = (int) readVarint(position);
+        position += CodedOutputStream.computeUInt32SizeNoTag(documentBytes);
+        int[] sizes = new int[hasFlag(index, HAS_FOUR_SIZES) ? 4 : 2];
+        for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
+            sizes[sizeIndex] = (int) readVarint(position);
+            position += CodedOutputStream.computeUInt32SizeNoTag(sizes[sizeIndex]);
+        }
+        return new ExtentEntry(
+                file,
+                offset,
+                getFirstDocumentHash(index),
+                deletesWorkspace(index),
+                itemCount,
+                documentBytes,
+                new ExtentEntry.Layout(entries.get(getEntryOffset(index)) >> VARIANT_SHIFT, sizes));
+    }
+
+    /** Equals {@link ExtentEntry#itemCount}, and allocates nothing. */
+    int getItemCount(int index) {
+        int position = getIdEnd(index);
+        return (int) readVarint(position + CodedOutputStream.computeUInt64SizeNoTag(readVarint(position)));
+    }
+
+    /** Protobuf's decoder would need a copy of the entry and an object for each call. */
+    private long readVarint(int position) {
+        long value = 0;
+        for (int index = 0; ; index++) {
+            byte part = entries.get(position + index);
+            value |= (part & 0x7FL) << (7 * index);
+            if (part >= 0) {
+                return value;
             }
-            return new ExtentEntry(
-                    file,
-                    offset,
-                    getFirstDocumentHash(index),
-                    deletesWorkspace(index),
-                    itemCount,
-                    documentBytes,
-                    new ExtentEntry.Layout(entries.get(getEntryOffset(index)) >> VARIANT_SHIFT, sizes));
-        } catch (IOException e) {
-            throw file.createCorruption("a directory entry cannot be parsed: " + e.getMessage(), 0);
         }
     }
 
@@ -132,10 +148,20 @@ public final class ExtentDirectory {
         return hasFlag(index, HAS_FIRST_HASH) ? entries.getLong(getEntryOffset(index) + 1) : 0;
     }
 
+    /** Returns the only extent that can hold {@code documentHash}, among those of one workspace from {@code startIndex} up to {@code endIndex}. */
+    public int findExtent(int startIndex, int endIndex, long documentHash) {
+        int low = startIndex;
+        for (int count = endIndex - startIndex; count > 1; count -= count / 2) {
+            low += Long.compareUnsigned(getFirstDocumentHash(low + count / 2), documentHash) <= 0 ? count / 2 : 0;
+        }
+        return low;
+    }
+
     public ByteString getWorkspaceKey(int index) {
-        int idBytes = getIdEnd(index) - getIdStart(index);
-        ByteBuffer key = ByteBuffer.allocate(Long.BYTES + idBytes).putLong(workspaceHashes.getLong(index * Long.BYTES));
-        return UnsafeByteOperations.unsafeWrap(key.put(copyId(index)).flip());
+        byte[] key = new byte[Long.BYTES + getIdEnd(index) - getIdStart(index)];
+        KeyBytes.putLong(key, 0, workspaceHashes.getLong(index * Long.BYTES));
+        entries.get(getIdStart(index), key, Long.BYTES, key.length - Long.BYTES);
+        return UnsafeByteOperations.unsafeWrap(key);
     }
 
     /** Returns the index of the first extent whose workspace key is not below {@code key}. */
@@ -150,15 +176,22 @@ public final class ExtentDirectory {
     }
 
     private int skipExtents(int start, byte[] key, int maxOrder) {
-        // Nearly every workspace has one extent at most.
-        for (int index = start; index < start + 2; index++) {
-            if (index == extentCount || compareWorkspace(index, key) > maxOrder) {
-                return index;
+        // Most workspaces have few extents, so the steps double before a bisection.
+        int low = start;
+        int high = start;
+        for (int step = 1; high < extentCount && compareWorkspace(high, key) <= maxOrder; step *= 2) {
+            low = high + 1;
+            high = Math.min(extentCount, high + step);
+        }
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (compareWorkspace(middle, key) > maxOrder) {
+                high = middle;
+            } else {
+                low = middle + 1;
             }
         }
-        return start
-                + DocumentList.findFirstIndex(
-                        extentCount - start, index -> compareWorkspace(start + index, key) > maxOrder);
+        return low;
     }
 
     private int compareWorkspace(int index, byte[] key) {
@@ -166,18 +199,22 @@ public final class ExtentDirectory {
         if (order != 0) {
             return order;
         }
-        byte[] id = copyId(index);
-        return Arrays.compareUnsigned(id, 0, id.length, key, Math.min(Long.BYTES, key.length), key.length);
-    }
-
-    private byte[] copyId(int index) {
-        return copyBytes(getIdStart(index), getIdEnd(index));
-    }
-
-    private byte[] copyBytes(int start, int end) {
-        byte[] bytes = new byte[end - start];
-        entries.get(start, bytes);
-        return bytes;
+        int position = getIdStart(index);
+        int end = getIdEnd(index);
+        int keyIndex = Math.min(Long.BYTES, key.length);
+        while (position + Long.BYTES <= end
+                && keyIndex + Long.BYTES <= key.length
+                && entries.getLong(position) == KeyBytes.getLong(key, keyIndex)) {
+            position += Long.BYTES;
+            keyIndex += Long.BYTES;
+        }
+        while (position < end && keyIndex < key.length && entries.get(position) == key[keyIndex]) {
+            position++;
+            keyIndex++;
+        }
+        return position < end && keyIndex < key.length
+                ? Byte.compareUnsigned(entries.get(position), key[keyIndex])
+                : (end - position) - (key.length - keyIndex);
     }
 
     private int getEntryOffset(int index) {
@@ -191,8 +228,7 @@ public final class ExtentDirectory {
     }
 
     private static long readHash(byte[] key) {
-        return ByteBuffer.wrap(key.length < Long.BYTES ? Arrays.copyOf(key, Long.BYTES) : key)
-                .getLong(0);
+        return KeyBytes.getLong(key.length < Long.BYTES ? Arrays.copyOf(key, Long.BYTES) : key, 0);
     }
 
     private boolean hasFlag(int index, int flag) {

@@ -153,7 +153,7 @@ public final class LayerSet {
         for (Segment segment : segments) {
             Segment.ExtentRange range = segment.findWorkspace(workspaceKey);
             for (int index = range.startIndex(); index < range.endIndex() && itemCount <= maxItemCount; index++) {
-                itemCount += segment.getExtent(index).itemCount();
+                itemCount += segment.directory.getItemCount(index);
             }
             if (!range.isEmpty()) {
                 ranges.add(range);

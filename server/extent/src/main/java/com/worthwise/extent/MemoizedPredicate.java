@@ -1,9 +1,10 @@
 package com.worthwise.extent;
 
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Predicate;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 
 /** Remembers the results of a predicate in bounded memory, until the values turn out to be mostly distinct. Not thread-safe. */
 final class MemoizedPredicate {
@@ -11,34 +12,46 @@ final class MemoizedPredicate {
     private static final int MAX_MEMO_BYTES = 256 << 10;
     private static final int MEMO_ENTRY_BYTES = 64;
     private static final int MAX_MEMO_MISS_EXCESS = 128;
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-    private final Predicate<ByteString> predicate;
-    private final Map<ByteString, Boolean> resultsByValue = new HashMap<>();
+    private final BytesPredicate predicate;
+
+    /** Each element is a value, followed by 1 if the predicate holds for it, and else by 0. */
+    private final Long2ObjectMap<byte[]> resultsByHash = new Long2ObjectOpenHashMap<>(8);
+
     private int memoBytes;
 
     /** The lookups in the memo that missed, less those that hit. */
     private int memoMissExcess;
 
-    MemoizedPredicate(Predicate<ByteString> predicate) {
+    interface BytesPredicate {
+        /** Tests the first {@code sizeBytes} of {@code bytes}, and may overwrite them. */
+        boolean testBytes(byte[] bytes, int sizeBytes);
+    }
+
+    MemoizedPredicate(BytesPredicate predicate) {
         this.predicate = predicate;
     }
 
-    boolean evaluateValue(ByteString value) {
+    /** Has the contract of {@link BytesPredicate#testBytes}. */
+    boolean evaluateValue(byte[] bytes, int sizeBytes) {
         // Many misses mean that the values are mostly distinct, and hashing them would be wasted.
-        boolean memoized = memoMissExcess < MAX_MEMO_MISS_EXCESS
-                && memoBytes + value.size() < MAX_MEMO_BYTES
-                && value.size() <= MAX_MEMOIZED_VALUE_BYTES;
-        Boolean known = memoized ? resultsByValue.get(value) : null;
-        memoMissExcess += !memoized ? 0 : known == null ? 1 : -1;
-        if (known != null) {
-            return known;
+        if (memoMissExcess >= MAX_MEMO_MISS_EXCESS
+                || memoBytes + sizeBytes >= MAX_MEMO_BYTES
+                || sizeBytes > MAX_MEMOIZED_VALUE_BYTES) {
+            return predicate.testBytes(bytes, sizeBytes);
         }
-        boolean matches = predicate.test(value);
-        if (memoized) {
-            // A copy, because the value can share the bytes of a whole extent, or of a reused buffer.
-            resultsByValue.put(ByteString.copyFrom(value.asReadOnlyByteBuffer()), matches);
-            memoBytes += MEMO_ENTRY_BYTES + value.size();
+        long hash = HASHER.hashBytesToLong(bytes, 0, sizeBytes);
+        byte[] result = resultsByHash.get(hash);
+        if (result != null && Arrays.equals(result, 0, result.length - 1, bytes, 0, sizeBytes)) {
+            memoMissExcess--;
+        } else {
+            result = Arrays.copyOf(bytes, sizeBytes + 1);
+            result[sizeBytes] = (byte) (predicate.testBytes(bytes, sizeBytes) ? 1 : 0);
+            resultsByHash.put(hash, result);
+            memoBytes += MEMO_ENTRY_BYTES + sizeBytes;
+            memoMissExcess++;
         }
-        return matches;
+        return result[sizeBytes] != 0;
     }
 }

@@ -40,13 +40,7 @@ public final class Segment implements Layer {
     public record ExtentRange(Segment segment, int startIndex, int endIndex) {
         /** Returns the only extent that can hold documents with {@code documentHash}. The range must not be empty. */
         public int findExtent(long documentHash) {
-            return startIndex
-                    + DocumentList.findFirstIndex(
-                            endIndex - startIndex - 1,
-                            index -> Long.compareUnsigned(
-                                            segment.directory.getFirstDocumentHash(startIndex + index + 1),
-                                            documentHash)
-                                    > 0);
+            return segment.directory.findExtent(startIndex, endIndex, documentHash);
         }
 
         public boolean isEmpty() {
@@ -79,9 +73,11 @@ public final class Segment implements Layer {
         }
 
         public long countItems() {
-            return IntStream.range(startIndex, endIndex)
-                    .mapToLong(index -> segment.getExtent(index).itemCount())
-                    .sum();
+            long itemCount = 0;
+            for (int index = startIndex; index < endIndex; index++) {
+                itemCount += segment.directory.getItemCount(index);
+            }
+            return itemCount;
         }
     }
 

@@ -56,7 +56,8 @@ final class SegmentCursor implements EntryCursor {
 
     private DocumentEntry readDocument() {
         StoredDocuments loaded = loadDocuments(extentIndex);
-        return loaded.decodeEntry(documentIndex, items.readItems(loaded, documentIndex, window));
+        return loaded.decodeEntry(
+                documentIndex, Objects.requireNonNull(key), items.readItems(loaded, documentIndex, window));
     }
 
     private void enterExtent(int index) {

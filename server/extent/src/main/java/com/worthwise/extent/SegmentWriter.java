@@ -1,12 +1,14 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.file.Checksums;
 import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
     // The extent that is being collected.
     private final List<DocumentEntry> entries = new ArrayList<>();
     private ByteString workspaceKey = ByteString.EMPTY;
+    private byte[] workspaceKeyBytes = {};
     private boolean deletesWorkspace;
     private int itemCount;
     private long documentBytes;
@@ -59,13 +62,15 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
     }
 
     public void addEntry(DocumentEntry entry) {
-        ByteString entryWorkspaceKey = Keys.getWorkspaceKey(entry.getKey());
-        boolean endsWorkspace = !entryWorkspaceKey.equals(workspaceKey);
+        int prefixBytes = KeyBytes.getWorkspaceKeyBytes(entry.key, 0);
+        boolean endsWorkspace =
+                !Arrays.equals(entry.key, 0, prefixBytes, workspaceKeyBytes, 0, workspaceKeyBytes.length);
         if (endsWorkspace
                 || (encoder.isFull(itemCount, documentBytes, accessBytes)
-                        && !haveEqualHashes(entry.getKey(), entries.getLast().getKey()))) {
+                        && KeyBytes.getDocumentHash(entry.key) != KeyBytes.getDocumentHash(entries.getLast().key))) {
             writeExtent(endsWorkspace);
-            workspaceKey = entryWorkspaceKey;
+            workspaceKeyBytes = Arrays.copyOf(entry.key, prefixBytes);
+            workspaceKey = UnsafeByteOperations.unsafeWrap(workspaceKeyBytes);
         }
         if (entry.isWorkspaceDeletion()) {
             deletesWorkspace = true;
@@ -112,7 +117,7 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
         long firstDocumentHash =
                 entries.isEmpty() || (lastWrittenWorkspaceKey != null && !lastWrittenWorkspaceKey.equals(workspaceKey))
                         ? 0
-                        : DocumentList.getDocumentHash(entries.getFirst().getKey());
+                        : KeyBytes.getDocumentHash(entries.getFirst().key);
         ExtentEntry.Layout layout = encoder.writeItems(workspaceKey, entries, endsWorkspace, this);
         directory.addExtent(
                 workspaceKey,

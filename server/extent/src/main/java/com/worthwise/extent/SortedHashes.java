@@ -1,5 +1,6 @@
 package com.worthwise.extent;
 
+import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 
 /** Uniformly distributed hashes in ascending unsigned order. */
@@ -34,6 +35,25 @@ final class SortedHashes {
             low += isBelow(getHash(bytes, offset, low + (size - 1) / 2), hash) ? (size + 1) / 2 : 0;
         }
         return low;
+    }
+
+    /** Returns the index of the first of the {@code count} chunk hashes at {@code offset} that is not below {@code high} and {@code low}. */
+    static int findChunkHash(ByteBuffer bytes, int offset, int count, long high, long low) {
+        int start = 0;
+        for (int size = count; size > 0; size /= 2) {
+            int middleOffset = offset + (start + (size - 1) / 2) * ChunkHash.BYTES;
+            long middle = bytes.getLong(middleOffset);
+            boolean below =
+                    middle == high ? isBelow(bytes.getLong(middleOffset + Long.BYTES), low) : isBelow(middle, high);
+            start += below ? (size + 1) / 2 : 0;
+        }
+        return start;
+    }
+
+    static boolean containsChunkHash(ByteBuffer bytes, int offset, int count, long high, long low) {
+        int found = findChunkHash(bytes, offset, count, high, low);
+        int foundOffset = offset + found * ChunkHash.BYTES;
+        return found < count && bytes.getLong(foundOffset) == high && bytes.getLong(foundOffset + Long.BYTES) == low;
     }
 
     private static long getHash(ByteBuffer bytes, int offset, int index) {

@@ -1,13 +1,13 @@
 package com.worthwise.extent;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.file.Checksums;
 import com.worthwise.protocol.text.ChunkHash;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * The document section of an {@link ExtentEntry}, which is used without being decoded.
@@ -20,21 +20,28 @@ import java.util.Objects;
  *
  * All numbers are big-endian.
  */
-public final class StoredDocuments implements DocumentList {
+public final class StoredDocuments extends DocumentList {
     private static final int ID_OFFSET = Long.BYTES + 2 * Integer.BYTES;
 
     private final ByteString workspaceKey;
     private final ByteBuffer bytes;
+    private final int start;
     private final int documentCount;
     private final int itemIndexesOffset;
     private final int documentOffsetsOffset;
     private final int tagsOffset;
 
     public StoredDocuments(ByteString workspaceKey, ByteBuffer bytes) {
+        this(workspaceKey, bytes, 0);
+    }
+
+    /** The section begins at {@code start} of {@code bytes}. */
+    public StoredDocuments(ByteString workspaceKey, ByteBuffer bytes, int start) {
         this.workspaceKey = workspaceKey;
         this.bytes = bytes;
-        documentCount = bytes.getInt(0);
-        itemIndexesOffset = Integer.BYTES + documentCount * Long.BYTES;
+        this.start = start;
+        documentCount = bytes.getInt(start);
+        itemIndexesOffset = start + Integer.BYTES + documentCount * Long.BYTES;
         documentOffsetsOffset = itemIndexesOffset + (documentCount + 1) * Integer.BYTES;
         tagsOffset = documentOffsetsOffset + (documentCount + 1) * Integer.BYTES;
     }
@@ -43,7 +50,8 @@ public final class StoredDocuments implements DocumentList {
     static byte[] encodeSection(int prefixBytes, List<DocumentEntry> entries) {
         int[] itemIndexes = new int[entries.size() + 1];
         int[] documentOffsets = new int[entries.size() + 1];
-        Map<ByteString, Integer> accessOffsets = new LinkedHashMap<>();
+        Object2IntMap<ByteString> accessOffsets = new Object2IntLinkedOpenHashMap<>(Math.min(entries.size(), 16));
+        accessOffsets.defaultReturnValue(-1);
         int accessBytes = 0;
         int idStart = prefixBytes + Long.BYTES;
         for (int index = 0; index < entries.size(); index++) {
@@ -54,7 +62,7 @@ public final class StoredDocuments implements DocumentList {
                     + entry.key.length
                     - idStart
                     + entry.inheritedHashes.size() * ChunkHash.BYTES;
-            accessBytes += accessOffsets.putIfAbsent(entry.access, accessBytes) == null ? entry.access.size() : 0;
+            accessBytes += accessOffsets.putIfAbsent(entry.access, accessBytes) < 0 ? entry.access.size() : 0;
         }
         int documentsStart = entries.size() * Long.BYTES
                 + (1 + 2 * itemIndexes.length + itemIndexes[entries.size()]) * Integer.BYTES;
@@ -68,12 +76,15 @@ public final class StoredDocuments implements DocumentList {
         for (int offset : documentOffsets) {
             target.putInt(documentsStart + offset);
         }
-        entries.forEach(entry -> entry.items.forEach(item -> target.put(item, 0, Integer.BYTES)));
         for (DocumentEntry entry : entries) {
-            target.putLong(entry.version)
-                    .putInt(accessesStart + Objects.requireNonNull(accessOffsets.get(entry.access)));
+            for (int index = 0; index < entry.items.size(); index++) {
+                target.put(entry.items.get(index), 0, Integer.BYTES);
+            }
+        }
+        for (DocumentEntry entry : entries) {
+            target.putLong(entry.version).putInt(accessesStart + accessOffsets.getInt(entry.access));
             target.putInt(entry.access.size()).put(entry.key, idStart, entry.key.length - idStart);
-            entry.inheritedHashes.forEach(hash -> target.putLong(hash.high()).putLong(hash.low()));
+            entry.writeInheritedHashes(target);
         }
         accessOffsets.keySet().forEach(access -> access.copyTo(target));
         return section;
@@ -81,16 +92,16 @@ public final class StoredDocuments implements DocumentList {
 
     @Override
     public int findDocument(long documentHash) {
-        return SortedHashes.findHash(bytes, Integer.BYTES, documentCount, documentHash);
+        return SortedHashes.findHash(bytes, start + Integer.BYTES, documentCount, documentHash);
     }
 
     @Override
     public byte[] copyKey(int documentIndex) {
-        int idOffset = getDocumentOffset(documentIndex) + ID_OFFSET;
-        int idBytes = getHashesOffset(documentIndex) - idOffset;
+        int idOffset = getIdOffset(documentIndex);
+        int idBytes = getInheritedOffset(documentIndex) - idOffset;
         byte[] key = new byte[workspaceKey.size() + Long.BYTES + idBytes];
         workspaceKey.copyTo(key, 0);
-        bytes.get(Integer.BYTES + documentIndex * Long.BYTES, key, workspaceKey.size(), Long.BYTES);
+        bytes.get(start + Integer.BYTES + documentIndex * Long.BYTES, key, workspaceKey.size(), Long.BYTES);
         bytes.get(idOffset, key, key.length - idBytes, idBytes);
         return key;
     }
@@ -102,7 +113,7 @@ public final class StoredDocuments implements DocumentList {
 
     @Override
     public long getDocumentHash(int documentIndex) {
-        return bytes.getLong(Integer.BYTES + documentIndex * Long.BYTES);
+        return bytes.getLong(start + Integer.BYTES + documentIndex * Long.BYTES);
     }
 
     @Override
@@ -112,8 +123,29 @@ public final class StoredDocuments implements DocumentList {
 
     @Override
     public ByteString getAccess(int documentIndex) {
-        int offset = getDocumentOffset(documentIndex) + Long.BYTES;
-        return ByteString.copyFrom(bytes.slice(bytes.getInt(offset), bytes.getInt(offset + Integer.BYTES)));
+        byte[] access = new byte[getAccessBytes(documentIndex)];
+        bytes.get(getAccessOffset(documentIndex), access);
+        return UnsafeByteOperations.unsafeWrap(access);
+    }
+
+    @Override
+    public ByteBuffer getBytes(int documentIndex) {
+        return bytes;
+    }
+
+    @Override
+    public int getIdOffset(int documentIndex) {
+        return getDocumentOffset(documentIndex) + ID_OFFSET;
+    }
+
+    @Override
+    public int getAccessOffset(int documentIndex) {
+        return start + bytes.getInt(getDocumentOffset(documentIndex) + Long.BYTES);
+    }
+
+    @Override
+    public int getAccessBytes(int documentIndex) {
+        return bytes.getInt(getDocumentOffset(documentIndex) + Long.BYTES + Integer.BYTES);
     }
 
     @Override
@@ -133,21 +165,16 @@ public final class StoredDocuments implements DocumentList {
 
     @Override
     public int getInheritedCount(int documentIndex) {
-        return (getDocumentOffset(documentIndex + 1) - getHashesOffset(documentIndex)) / ChunkHash.BYTES;
-    }
-
-    @Override
-    public ChunkHash getInheritedHash(int documentIndex, int hashIndex) {
-        int offset = getHashesOffset(documentIndex) + hashIndex * ChunkHash.BYTES;
-        return new ChunkHash(bytes.getLong(offset), bytes.getLong(offset + Long.BYTES));
+        return (getDocumentOffset(documentIndex + 1) - getInheritedOffset(documentIndex)) / ChunkHash.BYTES;
     }
 
     private int getDocumentOffset(int documentIndex) {
-        return bytes.getInt(documentOffsetsOffset + documentIndex * Integer.BYTES);
+        return start + bytes.getInt(documentOffsetsOffset + documentIndex * Integer.BYTES);
     }
 
-    private int getHashesOffset(int documentIndex) {
-        int idOffset = getDocumentOffset(documentIndex) + ID_OFFSET;
+    @Override
+    int getInheritedOffset(int documentIndex) {
+        int idOffset = getIdOffset(documentIndex);
         return idOffset + 2 + Byte.toUnsignedInt(bytes.get(idOffset));
     }
 }

@@ -57,14 +57,22 @@ public class WorkspaceLayers implements AutoCloseable {
 
     /** Returns the number of items, including ended ones that no merge has dropped yet. */
     public final long countItems() {
-        return bufferedDocuments.stream()
-                        .mapToLong(documents -> documents.getFirstItemIndex(documents.getDocumentCount()))
-                        .sum()
-                + ranges.stream().mapToLong(Segment.ExtentRange::countItems).sum();
+        long itemCount = 0;
+        for (BufferedDocuments documents : bufferedDocuments) {
+            itemCount += documents.getFirstItemIndex(documents.getDocumentCount());
+        }
+        for (Segment.ExtentRange range : ranges) {
+            itemCount += range.countItems();
+        }
+        return itemCount;
     }
 
     public final long getSizeBytes() {
-        return ranges.stream().mapToLong(Segment.ExtentRange::getSizeBytes).sum();
+        long sizeBytes = 0;
+        for (Segment.ExtentRange range : ranges) {
+            sizeBytes += range.getSizeBytes();
+        }
+        return sizeBytes;
     }
 
     @Override

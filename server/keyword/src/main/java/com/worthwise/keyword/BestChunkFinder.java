@@ -1,9 +1,8 @@
 package com.worthwise.keyword;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Finds the best chunks of a {@link TermSearch} that the storage selects. A scan fills a {@link ChunkPool} with the highest scores, and
@@ -28,14 +27,16 @@ final class BestChunkFinder {
 
     private final List<SourcePostings> sources;
     private final SearchStorage storage;
-    private final long[] matchCounts;
+
     private final TermWeights weights;
     private final boolean includesAllAllowed;
     private final int count;
+    private final SearchBuffers buffers;
     /** The indexes of the terms that have postings, in descending weight. */
     private final int[] termIndexes;
 
     private final long chunkCount;
+    private long postingCount;
     private boolean restrictedByIndex;
     private boolean restricted;
 
@@ -46,25 +47,32 @@ final class BestChunkFinder {
             long[] matchCounts,
             TermWeights weights,
             boolean includesAllAllowed,
-            int count) {
+            int count,
+            SearchBuffers buffers) {
+        this.buffers = buffers;
         this.sources = sources;
         this.storage = storage;
-        this.matchCounts = matchCounts;
+
         this.weights = weights;
         this.includesAllAllowed = includesAllAllowed;
         this.count = count;
-        termIndexes = IntStream.range(0, matchCounts.length)
-                .filter(index -> matchCounts[index] > 0)
-                .toArray();
+        IntArrayList matchedIndexes = new IntArrayList(matchCounts.length);
+        for (int index = 0; index < matchCounts.length; index++) {
+            postingCount += matchCounts[index];
+            if (matchCounts[index] > 0) {
+                matchedIndexes.add(index);
+            }
+        }
+        termIndexes = matchedIndexes.toIntArray();
         IntArrays.stableSort(
                 termIndexes, (left, right) -> Integer.compare(weights.getMaxScore(right), weights.getMaxScore(left)));
-        chunkCount = sources.stream().mapToLong(source -> source.chunkCount).sum();
+        chunkCount = sources.isEmpty() ? 0 : (long) sources.getLast().firstChunkNumber + sources.getLast().chunkCount;
     }
 
     /** With {@code exact} it scores every posting. The result is the same. */
     List<ScoredChunk> findChunks(boolean exact) {
         double checksPerSelection = 1;
-        if (Arrays.stream(matchCounts).sum() > MAX_UNSAMPLED_POSTING_COUNT && countAllowedChunks() == chunkCount) {
+        if (postingCount > MAX_UNSAMPLED_POSTING_COUNT && countAllowedChunks() == chunkCount) {
             double sampledCount = ChunkSelection.sampleChecksPerSelection(sources, storage);
             checksPerSelection = restrictIfSelective(sampledCount) ? 1 : sampledCount;
         }
@@ -72,8 +80,8 @@ final class BestChunkFinder {
         double poolSize = POOL_FACTOR * count * checksPerSelection;
         long rankedCount = 0;
         for (long endKey = Long.MAX_VALUE; ; ) {
-            ChunkPool pool = new ChunkPool((int) Math.min(poolSize, MAX_POOL_SIZE), chunkCount, endKey);
-            WindowScanner scanner = new WindowScanner(weights, exact, pool, storage);
+            ChunkPool pool = new ChunkPool((int) Math.min(poolSize, MAX_POOL_SIZE), chunkCount, endKey, buffers);
+            WindowScanner scanner = new WindowScanner(weights, exact, pool, storage, buffers);
             for (int index = 0; index < sources.size() && !scanner.isStopped(); index++) {
                 sources.get(index).collectChunks(termIndexes, weights, includesAllAllowed, pool, scanner);
             }
@@ -97,9 +105,7 @@ final class BestChunkFinder {
     private boolean restrictIfSelective(double checkCount) {
         int selectedCount = Math.min(count, MAX_ESTIMATED_RESULT_COUNT);
         // However few chunks the filter passes, only those that match the query are checked.
-        long candidateCount = Math.min(
-                countAllowedChunks(),
-                includesAllAllowed ? chunkCount : Arrays.stream(matchCounts).sum());
+        long candidateCount = Math.min(countAllowedChunks(), includesAllAllowed ? chunkCount : postingCount);
         double checkCost = Math.min((double) candidateCount, checkCount * selectedCount) * CHECK_COST;
         boolean usesIndex = !restricted
                 && !restrictedByIndex

@@ -14,12 +14,15 @@ final class ChunkPool {
     private final int capacity;
     private final long chunkCount;
     private final long endKey;
-    private long[] keys = new long[64];
+    private long[] keys;
     private int count;
-    private int threshold;
+
+    /** Lower keys have been dropped. */
+    private long minKey;
 
     /** The search has {@code chunkCount} chunks. The pool ignores keys from {@code endKey} up. */
-    ChunkPool(int capacity, long chunkCount, long endKey) {
+    ChunkPool(int capacity, long chunkCount, long endKey, SearchBuffers buffers) {
+        keys = buffers.poolKeys;
         this.chunkCount = chunkCount;
         this.capacity = capacity;
         this.endKey = endKey;
@@ -45,18 +48,22 @@ final class ChunkPool {
 
     /** Returns the score that a further chunk must exceed. */
     int getThreshold() {
-        return threshold;
+        return getScore(minKey);
     }
 
     void offerChunk(int score, int chunkNumber) {
         long key = createKey(score, chunkNumber);
-        if (key >= endKey) {
+        if (key >= endKey || key < minKey) {
             return;
         }
         if (count == keys.length) {
             keys = Arrays.copyOf(keys, 2 * count);
         }
         keys[count++] = key;
+        // The first window passes every match.
+        if (count >= 2L * Math.max(capacity, SPARE_COUNT)) {
+            dropWorstKeys(capacity);
+        }
     }
 
     /**
@@ -75,7 +82,7 @@ final class ChunkPool {
 
     /** Returns true if no chunk was dropped. Call it after {@link #listKeys}. */
     boolean isComplete() {
-        return threshold == 0;
+        return minKey == 0;
     }
 
     /** Returns at most the capacity of the best keys, in ascending order. */
@@ -110,6 +117,6 @@ final class ChunkPool {
             }
         }.select(0, count, keptCount - 1);
         count = keptCount;
-        threshold = getScore(keys[keptCount - 1]);
+        minKey = keys[keptCount - 1];
     }
 }

@@ -24,7 +24,7 @@ final class ChunkSelection {
     private final SearchStorage storage;
     private final int capacity;
     /** In descending order. */
-    private final LongArrayList keys = new LongArrayList();
+    private final LongArrayList keys;
 
     private double checkedCount;
     private long selectedCount = 1;
@@ -35,6 +35,7 @@ final class ChunkSelection {
         this.sources = sources;
         this.storage = storage;
         this.capacity = capacity;
+        keys = new LongArrayList(Math.min(capacity, MAX_SAMPLE_SIZE) * 3 / 2 + MIN_BATCH_SIZE);
     }
 
     /**

@@ -27,7 +27,7 @@ public sealed interface ChunkSource {
         }
     }
 
-    /** Live chunks in the format of {@code ChunkTerms}. A search reads all their terms. */
+    /** Live chunks in the format of {@code ChunkTerms}, in buffers with accessible arrays. A search reads all their terms. */
     record Buffered(List<ByteBuffer> chunkTerms) implements ChunkSource {
         @Override
         public int getChunkCount() {

@@ -3,8 +3,8 @@ package com.worthwise.keyword;
 import com.worthwise.keyword.analysis.Bytes;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.nio.ByteBuffer;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a page of a large {@link TermRun} with the postings of one frequent term in consecutive windows of ordinals. Postings have
@@ -93,66 +93,87 @@ final class ListPage {
         return found ? getImpact(posting >>> lowBitCount) : 0;
     }
 
-    /** Scans the pages of one term, a window at a time. It copies each page to an array, which costs less than a buffer's checks. */
+    /** Scans the pages of one term, a window at a time. It copies each window's part to an array, which costs less than a buffer's checks. */
     static final class Scan {
         private final TermWeights weights;
         private final int termIndex;
-        private byte[] bytes = {};
+        private final SearchBuffers buffers;
+        private @Nullable ListPage page;
         private int[] scores = {};
-        private int firstOrdinal;
-        private int bucketCount;
-        private int bucketsOffset;
         private int lowBitCount;
         private int postingBits;
 
-        Scan(TermWeights weights, int termIndex) {
+        // The current window: the bounds of its buckets, followed by its postings.
+        private byte[] bytes = {};
+        private int bucketCount;
+
+        /** The bit offset that the first posting of the page would have in {@link #bytes}. */
+        private int baseBitOffset;
+
+        Scan(TermWeights weights, int termIndex, SearchBuffers buffers) {
             this.weights = weights;
             this.termIndex = termIndex;
+            this.buffers = buffers;
         }
 
-        void startPage(ListPage page) {
-            bytes = ArrayUtil.growNoCopy(bytes, page.page.limit());
-            page.page.get(0, bytes, 0, page.page.limit());
-            firstOrdinal = page.firstOrdinal;
-            bucketCount = page.bucketCount;
-            bucketsOffset = page.bucketsOffset;
-            lowBitCount = page.lowBitCount;
-            postingBits = page.postingBits;
-            scores = new int[1 << (postingBits - lowBitCount)];
-            for (int index = 0; index < page.impactCount; index++) {
-                scores[index] = weights.computeScore(termIndex, page.getImpact(index));
+        void startPage(ListPage nextPage) {
+            page = nextPage;
+            lowBitCount = nextPage.lowBitCount;
+            postingBits = nextPage.postingBits;
+            scores = scores.length == 1 << (postingBits - lowBitCount)
+                    ? scores
+                    : new int[1 << (postingBits - lowBitCount)];
+            for (int index = 0; index < nextPage.impactCount; index++) {
+                scores[index] = weights.computeScore(termIndex, nextPage.getImpact(index));
             }
+        }
+
+        private void loadWindow(int windowStart) {
+            bucketCount = 0;
+            if (page == null) {
+                return;
+            }
+            int firstBucket = Math.min(page.bucketCount, (windowStart - page.firstOrdinal) >>> lowBitCount);
+            bucketCount = Math.min(page.bucketCount - firstBucket, WINDOW_SIZE >>> lowBitCount);
+            int boundsBytes = (bucketCount + 1) * Character.BYTES;
+            int start = page.getBucketStart(firstBucket) * postingBits >>> 3;
+            // The bounds and the trailer provide the bytes that a load needs after the last posting.
+            int sizeBytes = (page.getBucketStart(firstBucket + bucketCount) * postingBits >>> 3) + Long.BYTES - start;
+            bytes = buffers.getWindowBytes(boundsBytes + sizeBytes);
+            page.page.get(page.bucketsOffset + firstBucket * Character.BYTES, bytes, 0, boundsBytes);
+            page.page.get(start, bytes, boundsBytes, sizeBytes);
+            baseBitOffset = (boundsBytes - start) * Byte.SIZE;
         }
 
         /** Adds the postings of the window at {@code windowStart}, which is not before the page, if there is one. */
         void addScores(int windowStart, ScoreWindow window) {
-            int firstBucket = (windowStart - firstOrdinal) >>> lowBitCount;
-            int endBucket = Math.min(bucketCount, firstBucket + (WINDOW_SIZE >>> lowBitCount));
-            for (int bucket = firstBucket; bucket < endBucket; bucket++) {
-                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucketsOffset + bucket * Character.BYTES);
-                addBucket((char) bounds, bounds >>> Character.SIZE, (bucket - firstBucket) << lowBitCount, window);
+            loadWindow(windowStart);
+            for (int bucket = 0; bucket < bucketCount; bucket++) {
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucket * Character.BYTES);
+                addBucket((char) bounds, bounds >>> Character.SIZE, bucket << lowBitCount, window);
             }
         }
 
         /** Like {@link #addScores}, for the chunks that have passed the threshold of {@code window}. */
         void addPassedScores(int windowStart, ScoreWindow window) {
+            loadWindow(windowStart);
             int lowMask = (1 << lowBitCount) - 1;
             for (int index = 0; index < window.getPassedCount(); index++) {
                 int offset = window.getPassedOffset(index);
-                int bucket = (windowStart + offset - firstOrdinal) >>> lowBitCount;
+                int bucket = offset >>> lowBitCount;
                 if (bucket >= bucketCount) {
                     continue;
                 }
-                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucketsOffset + bucket * Character.BYTES);
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucket * Character.BYTES);
                 int start = (char) bounds;
                 int count = (bounds >>> Character.SIZE) - start;
                 // The masks replace branches, which would be mispredicted.
                 for (int remainder = count; remainder > 1; remainder -= remainder >>> 1) {
                     int half = remainder >>> 1;
-                    int middle = (int) Bytes.getBits(bytes, (start + half) * postingBits);
+                    int middle = (int) Bytes.getBits(bytes, baseBitOffset + (start + half) * postingBits);
                     start += half & ~(((offset & lowMask) - (middle & lowMask)) >> 31);
                 }
-                int posting = (int) Bytes.getBits(bytes, start * postingBits);
+                int posting = (int) Bytes.getBits(bytes, baseBitOffset + start * postingBits);
                 int found = ((((posting ^ offset) & lowMask) - 1) & -count) >> 31;
                 window.margins[offset] -= scores[(posting >>> lowBitCount) & (scores.length - 1)] & found;
             }
@@ -165,7 +186,9 @@ final class ListPage {
             int width = postingBits;
             int shift = lowBitCount;
             int lowMask = (1 << shift) - 1;
-            for (int bitOffset = start * width, endOffset = end * width; bitOffset < endOffset; bitOffset += width) {
+            for (int bitOffset = baseBitOffset + start * width, endOffset = baseBitOffset + end * width;
+                    bitOffset < endOffset;
+                    bitOffset += width) {
                 int posting = (int) Bytes.getBits(postings, bitOffset);
                 // The masks by the lengths, which are powers of 2, spare the bounds checks.
                 window.addScore(
@@ -211,7 +234,6 @@ final class ListPage {
         /** For each impact of the current page, its index in {@link #impacts} plus 1. */
         private final char[] impactNumbers = new char[Character.MAX_VALUE + 1];
 
-        private final Postings postings = new Postings(0);
         private final byte[] norms;
 
         Builder(byte[] norms) {
@@ -220,37 +242,32 @@ final class ListPage {
 
         /** Writes {@link PackedPostings} of one term, and returns the size of the page in bytes. */
         int writePage(long[] packed, int start, int end, RunOutput output) {
-            postings.count = end - start;
-            postings.ensureCapacity(postings.count);
+            int count = end - start;
             for (int index = start; index < end; index++) {
-                int ordinal = PackedPostings.getOrdinal(packed[index]);
-                postings.ordinals[index - start] = ordinal;
-                postings.impacts[index - start] =
-                        Postings.createImpact(PackedPostings.getFrequency(packed[index]), norms[ordinal] & 0xFF);
-            }
-            for (int index = 0; index < postings.count; index++) {
-                if (impactNumbers[postings.impacts[index]] == 0) {
-                    impacts.add(postings.impacts[index]);
-                    impactNumbers[postings.impacts[index]] = (char) impacts.size();
+                char impact = createImpact(packed[index]);
+                if (impactNumbers[impact] == 0) {
+                    impacts.add(impact);
+                    impactNumbers[impact] = (char) impacts.size();
                 }
             }
-            int firstOrdinal = getWindowStart(postings.ordinals[0]);
-            int span = postings.ordinals[postings.count - 1] - firstOrdinal + 1;
-            long bucketPostingCount = postings.count > span / COMMON_TERM_DIVISOR
-                    ? MIN_BUCKET_POSTING_COUNT
-                    : MIN_SCANNED_BUCKET_POSTING_COUNT;
-            int lowBitCount = Math.min(WINDOW_BITS, Bytes.countBits(bucketPostingCount * span / postings.count));
+            int firstOrdinal = getWindowStart(PackedPostings.getOrdinal(packed[start]));
+            int span = PackedPostings.getOrdinal(packed[end - 1]) - firstOrdinal + 1;
+            long bucketPostingCount =
+                    count > span / COMMON_TERM_DIVISOR ? MIN_BUCKET_POSTING_COUNT : MIN_SCANNED_BUCKET_POSTING_COUNT;
+            int lowBitCount = Math.min(WINDOW_BITS, Bytes.countBits(bucketPostingCount * span / count));
             int postingBits = lowBitCount + Bytes.countBits(impacts.size() - 1);
-            for (int index = 0; index < postings.count; index++) {
-                long impactIndex = impactNumbers[postings.impacts[index]] - 1L;
+            for (int index = start; index < end; index++) {
+                long impactIndex = impactNumbers[createImpact(packed[index])] - 1L;
                 writer.writeBits(
-                        impactIndex << lowBitCount | (postings.ordinals[index] & ((1 << lowBitCount) - 1)),
+                        impactIndex << lowBitCount
+                                | (PackedPostings.getOrdinal(packed[index]) & ((1 << lowBitCount) - 1)),
                         postingBits);
             }
             writer.alignToByte();
             int bucketCount = Math.ceilDiv(span, 1 << lowBitCount);
             for (int bucket = 0, index = 0; bucket <= bucketCount; bucket++) {
-                while (index < postings.count && (postings.ordinals[index] - firstOrdinal) >>> lowBitCount < bucket) {
+                while (index < count
+                        && (PackedPostings.getOrdinal(packed[start + index]) - firstOrdinal) >>> lowBitCount < bucket) {
                     index++;
                 }
                 writer.writeBits(index, Character.SIZE);
@@ -264,6 +281,11 @@ final class ListPage {
             writer.writeBits(lowBitCount, Character.SIZE);
             impacts.clear();
             return writer.flushWithChecksum(output);
+        }
+
+        private char createImpact(long posting) {
+            return Postings.createImpact(
+                    PackedPostings.getFrequency(posting), norms[PackedPostings.getOrdinal(posting)] & 0xFF);
         }
     }
 }

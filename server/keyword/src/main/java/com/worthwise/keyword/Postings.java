@@ -1,7 +1,5 @@
 package com.worthwise.keyword;
 
-import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SmallFloat;
 
 /**
@@ -9,6 +7,9 @@ import org.apache.lucene.util.SmallFloat;
  * frequency in the high byte, and in the low one the chunk's <em>norm</em>, which is its length rounded as Lucene does.
  */
 final class Postings {
+    /** A posting fits into this many bits. */
+    static final int BITS = 40;
+
     /** Nearly all chunks are shorter. */
     private static final byte[] NORMS_BY_LENGTH = new byte[1024];
 
@@ -18,13 +19,27 @@ final class Postings {
         }
     }
 
-    int[] ordinals;
-    char[] impacts;
+    /** From {@link #start} on. Each is an ordinal above an impact. */
+    final long[] elements;
+
+    final int start;
     int count;
 
-    Postings(int capacity) {
-        ordinals = new int[capacity];
-        impacts = new char[capacity];
+    Postings(long[] elements, int start) {
+        this.elements = elements;
+        this.start = start;
+    }
+
+    static long createPosting(int ordinal, char impact) {
+        return (long) ordinal << Character.SIZE | impact;
+    }
+
+    static int getOrdinal(long posting) {
+        return (int) (posting >>> Character.SIZE);
+    }
+
+    static char getImpact(long posting) {
+        return (char) posting;
     }
 
     static int encodeNorm(int length) {
@@ -45,15 +60,22 @@ final class Postings {
     }
 
     void addPosting(int ordinal, char impact) {
-        ensureCapacity(count + 1);
-        ordinals[count] = ordinal;
-        impacts[count++] = impact;
+        elements[start + count++] = createPosting(ordinal, impact);
     }
 
-    void ensureCapacity(int capacity) {
-        if (capacity > ordinals.length) {
-            ordinals = Arrays.copyOf(ordinals, ArrayUtil.oversize(capacity, Integer.BYTES));
-            impacts = Arrays.copyOf(impacts, ordinals.length);
+    /** Returns the index in {@link #elements} of the first posting whose ordinal is not below {@code ordinal}. */
+    int findOrdinal(int ordinal) {
+        long minPosting = createPosting(ordinal, (char) 0);
+        int low = start;
+        for (int size = count; size > 0; size /= 2) {
+            low += elements[low + (size - 1) / 2] < minPosting ? (size + 1) / 2 : 0;
         }
+        return low;
+    }
+
+    /** Returns 0 if the chunk with {@code ordinal} lacks the term. */
+    char findImpact(int ordinal) {
+        int index = findOrdinal(ordinal);
+        return index < start + count && getOrdinal(elements[index]) == ordinal ? getImpact(elements[index]) : 0;
     }
 }

@@ -16,7 +16,7 @@ final class RunCursor implements PostingStream {
         run = source.run();
         input = source.input();
         newOrdinals = source.newOrdinals();
-        termPage = new TermPage(run.getChunkCount());
+        termPage = new TermPage();
     }
 
     @Override
@@ -45,7 +45,7 @@ final class RunCursor implements PostingStream {
         if (run.isListPage(pageIndex)) {
             new ListPage(page, run.getFirstOrdinal(pageIndex)).readPostings(run.getFirstHash(pageIndex), batch);
         } else {
-            termPage.openPage(page);
+            termPage.openPage(page, page.position(), page.remaining(), run.getChunkCount());
             nextGroup = 0;
         }
     }

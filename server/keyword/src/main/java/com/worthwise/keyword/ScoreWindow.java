@@ -9,18 +9,24 @@ final class ScoreWindow {
     final int[] margins;
 
     private final char[] passedOffsets;
+    private int size;
     private int passedCount;
     private int threshold;
 
-    ScoreWindow(int chunkCount) {
-        margins = new int[Math.min(chunkCount, ListPage.WINDOW_SIZE)];
-        passedOffsets = new char[margins.length];
+    ScoreWindow(int capacity) {
+        margins = new int[capacity];
+        passedOffsets = new char[capacity];
+    }
+
+    /** Sets the number of chunks in later windows, which is at most the capacity. */
+    void setSize(int newSize) {
+        size = newSize;
     }
 
     void startWindow(int newThreshold) {
         threshold = newThreshold;
         passedCount = 0;
-        Arrays.fill(margins, newThreshold);
+        Arrays.fill(margins, 0, size, newThreshold);
     }
 
     /** {@code ownMargins} is {@link #margins}, which the caller's loop then need not load again. */
@@ -71,6 +77,6 @@ final class ScoreWindow {
             int offset = passedOffsets[index];
             pool.offerChunk(threshold - margins[offset], firstChunkNumber + offset);
         }
-        pool.updateThreshold(firstChunkNumber + margins.length);
+        pool.updateThreshold(firstChunkNumber + size);
     }
 }

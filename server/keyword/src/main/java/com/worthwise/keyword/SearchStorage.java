@@ -3,11 +3,26 @@ package com.worthwise.keyword;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link TermSearch} needs from the store. Any method can throw an exception to abort the search. */
 public interface SearchStorage {
     /** A page of the run of a source. The pages of a run do not overlap, so {@code offset} identifies one. */
-    record PageRange(int sourceIndex, long offset, int sizeBytes) {}
+    record PageRange(int sourceIndex, long offset, int sizeBytes) {
+        /** The generated methods call method handles, which are not inlined this deep in a search. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof PageRange range
+                    && sourceIndex == range.sourceIndex
+                    && offset == range.offset
+                    && sizeBytes == range.sizeBytes;
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * sourceIndex + Long.hashCode(offset);
+        }
+    }
 
     /**
      * Reads distinct {@code ranges}, of which there is at least one, as one batch. The results must have passed

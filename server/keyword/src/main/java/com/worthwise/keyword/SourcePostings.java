@@ -54,16 +54,9 @@ final class SourcePostings {
         return list == null ? 0 : list.getPostingCount();
     }
 
-    /** Returns the term's frequency in each chunk. Only for a source without {@link ListPage}s. */
-    int[] listFrequencies(int termIndex) {
-        int[] frequencies = new int[chunkCount];
-        if (lists[termIndex] instanceof TermList.Decoded list) {
-            Postings postings = list.getPostings();
-            for (int index = 0; index < postings.count; index++) {
-                frequencies[postings.ordinals[index]] = Postings.getFrequency(postings.impacts[index]);
-            }
-        }
-        return frequencies;
+    /** Only for a source without {@link ListPage}s. */
+    Postings getDecodedPostings(int termIndex) {
+        return lists[termIndex] instanceof TermList.Decoded list ? list.getPostings() : new Postings(new long[0], 0);
     }
 
     int countAllowedChunks() {
@@ -152,7 +145,9 @@ final class SourcePostings {
 
     private void scanWindows(int[] termIndexes, WindowScanner scanner) {
         scanner.startSource(lists, termIndexes, chunkCount);
-        IntPredicate allowed = this::isAllowed;
+        // The lists of a compact run have no dead chunks.
+        IntPredicate allowed =
+                allowedChunks == null && (deadChunks == null || TermRun.isCompact(chunkCount)) ? null : this::isAllowed;
         visitSlices(termIndexes, (_, _) -> !scanner.isStopped(), (startOrdinal, endOrdinal) -> {
             for (int windowStart = startOrdinal;
                     windowStart < endOrdinal && !scanner.isStopped();
@@ -193,6 +188,10 @@ final class SourcePostings {
                 pagedLists.add(list);
                 sizeBytes += list.getSizeBytes();
             }
+        }
+        if (pagedLists.isEmpty()) {
+            visitor.visitSlice(0, chunkCount);
+            return;
         }
         int windowCount = Math.ceilDiv(chunkCount, ListPage.WINDOW_SIZE);
         long sliceSize = Math.ceilDiv(windowCount, 1 + sizeBytes / MAX_SLICE_BYTES) * ListPage.WINDOW_SIZE;

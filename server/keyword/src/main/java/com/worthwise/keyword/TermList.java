@@ -14,7 +14,7 @@ sealed interface TermList {
     void markChunks(BitSet chunks);
 
     /** Starts a scan from the first window. */
-    void startScan(TermWeights weights, int termIndex);
+    void startScan(TermWeights weights, int termIndex, SearchBuffers buffers);
 
     /** Adds the postings of a window. The windows of a scan ascend, and it can omit some. */
     void addScores(int windowStart, ScoreWindow window);
@@ -28,15 +28,15 @@ sealed interface TermList {
     /** Postings of a {@link TermPage} or a buffer, which need no further page. */
     final class Decoded implements TermList {
         private final int count;
-        private final Supplier<Postings> decoder;
+        private final @Nullable Supplier<Postings> decoder;
         private @Nullable Postings decoded;
         private @Nullable TermWeights weights;
         private int termIndex;
-        /** By posting. The first window that is scanned computes them. */
-        private int @Nullable [] scores;
 
         Decoded(Postings postings) {
-            this(postings.count, () -> postings);
+            count = postings.count;
+            decoder = null;
+            decoded = postings;
         }
 
         /** It calls {@code decoder} at most once. Most sources of a large workspace have no chunk for which a common term is looked up. */
@@ -46,7 +46,7 @@ sealed interface TermList {
         }
 
         Postings getPostings() {
-            decoded = decoded == null ? decoder.get() : decoded;
+            decoded = decoded == null ? Objects.requireNonNull(decoder).get() : decoded;
             return decoded;
         }
 
@@ -59,12 +59,12 @@ sealed interface TermList {
         public void markChunks(BitSet chunks) {
             Postings postings = getPostings();
             for (int index = 0; index < postings.count; index++) {
-                chunks.set(postings.ordinals[index]);
+                chunks.set(Postings.getOrdinal(postings.elements[postings.start + index]));
             }
         }
 
         @Override
-        public void startScan(TermWeights weights, int termIndex) {
+        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers) {
             this.weights = weights;
             this.termIndex = termIndex;
         }
@@ -72,15 +72,18 @@ sealed interface TermList {
         @Override
         public void addScores(int windowStart, ScoreWindow window) {
             Postings postings = getPostings();
-            if (scores == null) {
-                scores = Objects.requireNonNull(weights).computeScores(termIndex, postings.impacts, count);
-            }
-            int[] postingScores = scores;
-            int found = Arrays.binarySearch(postings.ordinals, 0, count, windowStart);
-            for (int index = found < 0 ? -found - 1 : found;
-                    index < count && postings.ordinals[index] - windowStart < ListPage.WINDOW_SIZE;
+            TermWeights scanWeights = Objects.requireNonNull(weights);
+            long[] elements = postings.elements;
+            long endPosting = Postings.createPosting(windowStart + ListPage.WINDOW_SIZE, (char) 0);
+            for (int index = windowStart == 0 ? postings.start : postings.findOrdinal(windowStart),
+                            end = postings.start + count;
+                    index != end && elements[index] < endPosting;
                     index++) {
-                window.addScore(window.margins, postings.ordinals[index] - windowStart, postingScores[index]);
+                long posting = elements[index];
+                window.addScore(
+                        window.margins,
+                        Postings.getOrdinal(posting) - windowStart,
+                        scanWeights.computeScore(termIndex, Postings.getImpact(posting)));
             }
         }
 
@@ -89,10 +92,9 @@ sealed interface TermList {
             Postings postings = getPostings();
             for (int index = 0; index < window.getPassedCount(); index++) {
                 int offset = window.getPassedOffset(index);
-                int found = Arrays.binarySearch(postings.ordinals, 0, count, windowStart + offset);
-                if (found >= 0) {
-                    window.margins[offset] -=
-                            Objects.requireNonNull(weights).computeScore(termIndex, postings.impacts[found]);
+                char impact = postings.findImpact(windowStart + offset);
+                if (impact != 0) {
+                    window.margins[offset] -= Objects.requireNonNull(weights).computeScore(termIndex, impact);
                 }
             }
         }
@@ -100,9 +102,7 @@ sealed interface TermList {
         @Override
         public void findImpacts(int[] ordinals, int start, int end, char[] impacts) {
             for (int index = start; index < end; index++) {
-                Postings postings = getPostings();
-                int found = Arrays.binarySearch(postings.ordinals, 0, postings.count, ordinals[index]);
-                impacts[index] = found < 0 ? 0 : postings.impacts[found];
+                impacts[index] = getPostings().findImpact(ordinals[index]);
             }
         }
     }
@@ -177,8 +177,8 @@ sealed interface TermList {
         }
 
         @Override
-        public void startScan(TermWeights weights, int termIndex) {
-            scan = new ListPage.Scan(weights, termIndex);
+        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers) {
+            scan = new ListPage.Scan(weights, termIndex, buffers);
             scannedPageIndex = -1;
         }
 

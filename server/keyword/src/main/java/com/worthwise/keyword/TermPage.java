@@ -3,6 +3,7 @@ package com.worthwise.keyword;
 import com.worthwise.keyword.analysis.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -25,62 +26,45 @@ final class TermPage {
     /** The bit count of one posting fits into this many bits. */
     private static final int POSTING_SIZE_BITS = 6;
 
-    private final int chunkCount;
-    private final int normBits;
+    private static final ByteBuffer NO_PAGE = ByteBuffer.allocate(0);
+
+    /** A larger copy of a group is not kept for the next search. */
+    private static final int MAX_RETAINED_BYTES = 16 << 10;
     /** Reads a copy of the current group, because the bounds checks of a buffer cost more than the copy. */
-    private BitReader reader = new BitReader();
+    private final BitReader reader = new BitReader();
 
     private final long[] groupHashes = new long[GROUP_SIZE];
-    private ByteBuffer page = ByteBuffer.allocate(0);
+    private ByteBuffer page = NO_PAGE;
+    private int pageStart;
+    private int chunkCount;
+    private int normBits;
+    private int listSizeBits;
     private int termCount;
     private int restartsOffset;
 
-    /** The postings of one term, which many searches only count. */
-    final class EncodedList {
-        final int count;
-        private final BitReader listReader;
-
-        private EncodedList(BitReader listReader, int count) {
-            this.listReader = listReader;
-            this.count = count;
-        }
-
-        /** Call it once. The norms of a compact run are 0. */
-        Postings decodePostings() {
-            PackedPostings packed = new PackedPostings();
-            readList(listReader, count, 0, 0xFF, packed);
-            Postings postings = new Postings(count);
-            for (int index = 0; index < count; index++) {
-                long posting = packed.elements[index];
-                postings.ordinals[index] = PackedPostings.getOrdinal(posting);
-                postings.impacts[index] = Postings.createImpact(
-                        PackedPostings.getFrequency(posting), (int) PackedPostings.getHash(posting));
-            }
-            postings.count = count;
-            return postings;
-        }
-    }
-
-    /** {@code chunkCount} is that of the run. */
-    TermPage(int chunkCount) {
-        this.chunkCount = chunkCount;
-        normBits = getNormBits(chunkCount);
-    }
-
-    void openPage(ByteBuffer bytes) {
-        page = bytes.slice();
-        int countOffset = page.limit() - TermRun.CHECKSUM_BYTES - Character.BYTES;
+    /** The page has {@code sizeBytes} from {@code start} of {@code bytes}, and belongs to a run of {@code runChunkCount}. */
+    void openPage(ByteBuffer bytes, int start, int sizeBytes, int runChunkCount) {
+        page = bytes;
+        pageStart = start;
+        chunkCount = runChunkCount;
+        normBits = getNormBits(runChunkCount);
+        int countOffset = start + sizeBytes - TermRun.CHECKSUM_BYTES - Character.BYTES;
         termCount = Bytes.getChar(page, countOffset);
         restartsOffset = countOffset - getGroupCount() * RESTART_POINT_BYTES;
+    }
+
+    void closePage() {
+        page = NO_PAGE;
+        termCount = 0;
+        reader.bytes = reader.bytes.length > MAX_RETAINED_BYTES ? new byte[0] : reader.bytes;
     }
 
     int getGroupCount() {
         return Math.ceilDiv(termCount, GROUP_SIZE);
     }
 
-    /** Returns null if the page lacks the term with {@code hash}. The result does not need the page any more. */
-    @Nullable
-    EncodedList findList(long hash) {
+    /** Moves to the list of the term with {@code hash}, and returns its posting count, or 0 if the page lacks the term. */
+    int findList(long hash) {
         int group = 0;
         for (int count = getGroupCount(); count > 1; count -= count / 2) {
             group += getFirstHash(group + count / 2) <= hash ? count / 2 : 0;
@@ -91,16 +75,45 @@ final class TermPage {
             termIndex++;
         }
         if (termIndex == groupSize || groupHashes[termIndex] != hash) {
-            return null;
+            return 0;
         }
         for (int index = 0; index < termIndex; index++) {
             skipList();
         }
         int count = reader.readGamma();
-        readListSize(count);
-        EncodedList list = new EncodedList(reader, count);
-        reader = new BitReader();
-        return list;
+        listSizeBits = readListSize(count);
+        return count;
+    }
+
+    /** Decodes the {@code count} postings that {@link #findList} has found. The norms of a compact run are 0. */
+    Postings decodeList(int count, SearchBuffers buffers) {
+        return decodePostings(reader, chunkCount, count, buffers);
+    }
+
+    /** Like {@link #decodeList}, for a list that many searches only count. The result does not need the page, and must be called at most once. */
+    Supplier<Postings> deferList(int count, SearchBuffers buffers) {
+        if (listSizeBits == 0) {
+            Postings postings = decodeList(count, buffers);
+            return () -> postings;
+        }
+        int start = reader.bitOffset >>> 3;
+        BitReader copy =
+                buffers.copyBytes(reader.bytes, start, ((reader.bitOffset + listSizeBits) >>> 3) + Long.BYTES - start);
+        copy.bitOffset += reader.bitOffset & 7;
+        int runChunkCount = chunkCount;
+        return () -> decodePostings(copy, runChunkCount, count, buffers);
+    }
+
+    private static Postings decodePostings(BitReader source, int chunkCount, int count, SearchBuffers buffers) {
+        Postings postings = buffers.allocatePostings(count);
+        readList(source, chunkCount, 0, 0xFF, postings.elements, postings.start, postings.start + count);
+        for (int index = 0; index < count; index++) {
+            long posting = postings.elements[postings.start + index];
+            postings.addPosting(
+                    PackedPostings.getOrdinal(posting),
+                    Postings.createImpact(PackedPostings.getFrequency(posting), (int) PackedPostings.getHash(posting)));
+        }
+        return postings;
     }
 
     /** Adds the postings of all terms of {@code group} to {@code target}. */
@@ -108,7 +121,15 @@ final class TermPage {
         for (int index = 0, groupSize = loadGroup(group); index < groupSize; index++) {
             int count = reader.readGamma();
             readListSize(count);
-            readList(reader, count, groupHashes[index], 0, target);
+            readList(
+                    reader,
+                    chunkCount,
+                    groupHashes[index],
+                    0,
+                    target.reserveElements(count),
+                    target.count,
+                    target.count + count);
+            target.count += count;
         }
     }
 
@@ -128,16 +149,16 @@ final class TermPage {
         return count > MAX_UNSIZED_POSTING_COUNT ? (int) reader.readBits(countSizeBits(count)) : 0;
     }
 
-    /** The hash of each added posting is {@code hash}, combined with the bits {@code normMask} of its norm. */
-    private void readList(BitReader source, int count, long hash, int normMask, PackedPostings target) {
-        long[] postings = target.reserveElements(count);
+    /** Fills {@code postings} from {@code start} to {@code end} with {@link PackedPostings}. The hash of each is {@code hash}, combined with the bits {@code normMask} of its norm. */
+    private static void readList(
+            BitReader source, int chunkCount, long hash, int normMask, long[] postings, int start, int end) {
+        int normBits = getNormBits(chunkCount);
         byte[] bytes = source.bytes;
         int offset = source.bitOffset;
-        int context = PostingCode.getFirstContext(chunkCount, count);
+        int context = PostingCode.getFirstContext(chunkCount, end - start);
         int mask = normMask & ((1 << normBits) - 1);
         int ordinal = -1;
-        int index = target.count;
-        target.count += count;
+        int index = start;
         // The JIT compiler would give a counted loop a prologue and an epilogue, which cost more than a typical list.
         do {
             long bits = Bytes.getBits(bytes, offset);
@@ -148,7 +169,7 @@ final class TermPage {
             postings[index] = PackedPostings.createPosting(
                     hash | (bits >>> bitCount & mask), ordinal, PostingCode.decodeFrequency(decoding, bits));
             context |= PostingCode.LATER_CONTEXT;
-        } while (++index != target.count);
+        } while (++index != end);
         source.bitOffset = offset;
     }
 
@@ -173,7 +194,7 @@ final class TermPage {
     }
 
     private int getGroupOffset(int group) {
-        return Bytes.getChar(page, restartsOffset + group * RESTART_POINT_BYTES + Integer.BYTES);
+        return pageStart + Bytes.getChar(page, restartsOffset + group * RESTART_POINT_BYTES + Integer.BYTES);
     }
 
     private static int countSizeBits(int postingCount) {

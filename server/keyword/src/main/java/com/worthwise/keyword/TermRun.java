@@ -100,6 +100,12 @@ public final class TermRun {
         return wholeRun != null;
     }
 
+    /** Makes {@code target} read the term page at {@code pageIndex}. The run must be whole. */
+    void openTermPage(int pageIndex, TermPage target) {
+        target.openPage(
+                Objects.requireNonNull(wholeRun), (int) getPageOffset(pageIndex), getPageBytes(pageIndex), chunkCount);
+    }
+
     long getTotalLength() {
         return Bytes.getLong(root, 2 * Integer.BYTES);
     }

@@ -1,13 +1,14 @@
 package com.worthwise.keyword;
 
-import com.google.protobuf.ByteString;
 import com.worthwise.keyword.analysis.ChunkTerms;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.message.KeywordStatistics;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -15,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One keyword search of the {@link ChunkSource}s of a workspace. For use by one thread. */
 public final class TermSearch {
-    /** Nearly every term of a buffered chunk misses a bitmap of this many low bits of the search's term hashes. */
-    private static final int FILTER_BITS = 12;
+
+    /** A shorter list costs less to decode than to copy for later. */
+    private static final int MIN_DEFERRED_POSTING_COUNT = 16;
 
     private final SearchKeywordsRequest request;
     private final SearchStorage storage;
-    /** Those of the request's terms, followed by those of its required terms. */
-    private final long[] hashes;
+    private final TermHashes hashes;
+    private final SearchBuffers buffers;
 
     private final List<SourcePostings> postingsBySource = new ArrayList<>();
     private long liveChunkCount;
@@ -29,19 +31,25 @@ public final class TermSearch {
 
     /** Reads the {@link TermPage}s of the terms of {@code request}. The filter and the excluded keys are left to {@code storage}. */
     public TermSearch(SearchKeywordsRequest request, List<ChunkSource> sources, SearchStorage storage) {
+        this(request, new TermHashes(request), sources, storage, new SearchBuffers(false));
+    }
+
+    /** The same with the {@code hashes} of {@code request}, and with {@code buffers} that it uses until its last call. */
+    public TermSearch(
+            SearchKeywordsRequest request,
+            TermHashes hashes,
+            List<ChunkSource> sources,
+            SearchStorage storage,
+            SearchBuffers buffers) {
         this.request = request;
         this.storage = storage;
-        hashes = new long[request.getTermsCount() + request.getRequiredTermsCount()];
-        for (int index = 0; index < hashes.length; index++) {
-            int requiredIndex = index - request.getTermsCount();
-            ByteString term = requiredIndex < 0 ? request.getTerms(index) : request.getRequiredTerms(requiredIndex);
-            hashes[index] = ChunkTerms.hashTerm(term.toByteArray());
-        }
+        this.hashes = hashes;
+        this.buffers = buffers;
         PageBatch batch = new PageBatch(storage);
         int chunkCount = 0;
         for (ChunkSource source : sources) {
             SourcePostings postings =
-                    new SourcePostings(postingsBySource.size(), source, chunkCount, hashes.length, storage);
+                    new SourcePostings(postingsBySource.size(), source, chunkCount, hashes.getCount(), storage);
             postingsBySource.add(postings);
             chunkCount = Math.addExact(chunkCount, source.getChunkCount());
             switch (source) {
@@ -53,8 +61,10 @@ public final class TermSearch {
         for (SourcePostings postings : postingsBySource) {
             if (sources.get(postings.sourceIndex) instanceof ChunkSource.Run run
                     && !run.retitledChunks().isEmpty()) {
-                for (int termIndex = 0; termIndex < hashes.length; termIndex++) {
-                    applyTitleChanges(run, termIndex, postings);
+                List<TitleChange.Range> ranges = new ArrayList<>(run.retitledChunks());
+                ranges.sort(Comparator.comparingInt(TitleChange.Range::startOrdinal));
+                for (int termIndex = 0; termIndex < hashes.getCount(); termIndex++) {
+                    applyTitleChanges(run, ranges, termIndex, postings);
                 }
             }
         }
@@ -80,7 +90,7 @@ public final class TermSearch {
         }
         if (request.getRequiredTermsCount() > 0) {
             int[] requiredIndexes =
-                    IntStream.range(request.getTermsCount(), hashes.length).toArray();
+                    IntStream.range(request.getTermsCount(), hashes.getCount()).toArray();
             postingsBySource.forEach(postings -> postings.restrictToChunksWith(requiredIndexes));
         }
         long[] matchCounts = countMatches();
@@ -90,7 +100,8 @@ public final class TermSearch {
                         matchCounts,
                         new TermWeights(statistics, termIndex -> matchCounts[termIndex] > 0),
                         request.getRequiredTermsCount() > 0 && request.getRequiredTermsSuffice(),
-                        count)
+                        count,
+                        buffers)
                 .findChunks(request.getExact());
     }
 
@@ -114,99 +125,144 @@ public final class TermSearch {
                 liveLength -= run.getLength(ordinal);
             }
         }
-        TermPage page = new TermPage(run.getChunkCount());
-        for (int index = 0; index < hashes.length; index++) {
+        for (int index = 0; index < hashes.getCount(); index++) {
             int termIndex = index;
-            int pageIndex = run.findPage(hashes[index]);
-            if (pageIndex >= 0 && !run.isListPage(pageIndex)) {
+            int pageIndex = run.findPage(hashes.getHash(index));
+            if (pageIndex < 0) {
+                continue;
+            }
+            if (run.isListPage(pageIndex)) {
+                if (run.getFirstHash(pageIndex) == hashes.getHash(index)) {
+                    target.setList(index, new TermList.Paged(run, pageIndex));
+                }
+            } else if (run.isWhole()) {
+                run.openTermPage(pageIndex, buffers.termPage);
+                addList(run, deadChunks, termIndex, target);
+            } else {
                 batch.requestPage(target.sourceIndex, run, pageIndex, bytes -> {
-                    page.openPage(bytes);
-                    TermPage.EncodedList list = page.findList(hashes[termIndex]);
-                    if (list == null) {
-                        return;
-                    }
-                    Supplier<Postings> decoder = () -> compact
-                            ? addNormsAndDropDeadChunks(list.decodePostings(), run, deadChunks)
-                            : list.decodePostings();
-                    boolean countIsKnown = !compact || deadChunks == null || deadChunks.isEmpty();
-                    target.setList(
-                            termIndex,
-                            countIsKnown
-                                    ? new TermList.Decoded(list.count, decoder)
-                                    : new TermList.Decoded(decoder.get()));
+                    buffers.termPage.openPage(bytes, bytes.position(), bytes.remaining(), run.getChunkCount());
+                    addList(run, deadChunks, termIndex, target);
                 });
-            } else if (pageIndex >= 0 && run.getFirstHash(pageIndex) == hashes[index]) {
-                target.setList(index, new TermList.Paged(run, pageIndex));
             }
         }
     }
 
-    private void applyTitleChanges(ChunkSource.Run source, int termIndex, SourcePostings target) {
-        int[] frequencies = null;
-        for (TitleChange.Range range : source.retitledChunks()) {
-            int difference = range.change().findDifference(hashes[termIndex]);
-            for (int ordinal = range.startOrdinal(); difference != 0 && ordinal < range.endOrdinal(); ordinal++) {
-                frequencies = frequencies == null ? target.listFrequencies(termIndex) : frequencies;
-                frequencies[ordinal] += difference;
-            }
-        }
-        if (frequencies == null) {
+    /** Adds the list that the open term page has for {@code termIndex}, if there is one. */
+    private void addList(TermRun run, @Nullable BitSet deadChunks, int termIndex, SourcePostings target) {
+        int count = buffers.termPage.findList(hashes.getHash(termIndex));
+        if (count == 0) {
             return;
         }
-        Postings postings = new Postings(0);
-        for (int ordinal = 0; ordinal < frequencies.length; ordinal++) {
-            // An ended chunk can have missed a change, which puts its frequency out of range.
-            if (frequencies[ordinal] > 0) {
-                postings.addPosting(
-                        ordinal, Postings.createImpact(Math.min(frequencies[ordinal], ChunkTerms.MAX_FREQUENCY), 0));
+        boolean compact = TermRun.isCompact(run.getChunkCount());
+        // Only decoding tells how many postings are dead.
+        if (compact && (count < MIN_DEFERRED_POSTING_COUNT || (deadChunks != null && !deadChunks.isEmpty()))) {
+            target.setList(
+                    termIndex,
+                    new TermList.Decoded(
+                            addNormsAndDropDeadChunks(buffers.termPage.decodeList(count, buffers), run, deadChunks)));
+        } else {
+            Supplier<Postings> decoder = buffers.termPage.deferList(count, buffers);
+            target.setList(
+                    termIndex,
+                    new TermList.Decoded(
+                            count, compact ? () -> addNormsAndDropDeadChunks(decoder.get(), run, null) : decoder));
+        }
+    }
+
+    /** {@code ranges} ascend. */
+    private void applyTitleChanges(
+            ChunkSource.Run source, List<TitleChange.Range> ranges, int termIndex, SourcePostings target) {
+        long hash = hashes.getHash(termIndex);
+        int changedCount = 0;
+        for (TitleChange.Range range : ranges) {
+            changedCount += range.change().findDifference(hash) == 0 ? 0 : range.endOrdinal() - range.startOrdinal();
+        }
+        if (changedCount == 0) {
+            return;
+        }
+        Postings previous = target.getDecodedPostings(termIndex);
+        Postings postings = buffers.allocatePostings(previous.count + changedCount);
+        int index = previous.start;
+        int end = previous.start + previous.count;
+        for (TitleChange.Range range : ranges) {
+            int difference = range.change().findDifference(hash);
+            for (int ordinal = range.startOrdinal(); difference != 0 && ordinal < range.endOrdinal(); ordinal++) {
+                while (index < end && Postings.getOrdinal(previous.elements[index]) < ordinal) {
+                    postings.elements[postings.start + postings.count++] = previous.elements[index++];
+                }
+                int frequency = difference;
+                if (index < end && Postings.getOrdinal(previous.elements[index]) == ordinal) {
+                    frequency += Postings.getFrequency(Postings.getImpact(previous.elements[index++]));
+                }
+                // An ended chunk can have missed a change, which puts its frequency out of range.
+                if (frequency > 0
+                        && (source.deadChunks() == null || !source.deadChunks().get(ordinal))) {
+                    postings.addPosting(
+                            ordinal,
+                            Postings.createImpact(
+                                    Math.min(frequency, ChunkTerms.MAX_FREQUENCY),
+                                    Postings.encodeNorm(source.run().getLength(ordinal))));
+                }
             }
         }
-        addNormsAndDropDeadChunks(postings, source.run(), source.deadChunks());
+        System.arraycopy(previous.elements, index, postings.elements, postings.start + postings.count, end - index);
+        postings.count += end - index;
         target.setList(termIndex, new TermList.Decoded(postings));
     }
 
     private static Postings addNormsAndDropDeadChunks(Postings postings, TermRun run, @Nullable BitSet deadChunks) {
-        int liveCount = 0;
-        for (int index = 0; index < postings.count; index++) {
-            int ordinal = postings.ordinals[index];
-            postings.ordinals[liveCount] = ordinal;
-            postings.impacts[liveCount] = Postings.createImpact(
-                    Postings.getFrequency(postings.impacts[index]), Postings.encodeNorm(run.getLength(ordinal)));
-            liveCount += deadChunks != null && deadChunks.get(ordinal) ? 0 : 1;
+        long[] elements = postings.elements;
+        int liveEnd = postings.start;
+        for (int index = postings.start, end = index + postings.count; index != end; index++) {
+            int ordinal = Postings.getOrdinal(elements[index]);
+            // The norm is the lowest byte.
+            elements[liveEnd] = elements[index] | Postings.encodeNorm(run.getLength(ordinal));
+            liveEnd += deadChunks != null && deadChunks.get(ordinal) ? 0 : 1;
         }
-        postings.count = liveCount;
+        postings.count = liveEnd - postings.start;
         return postings;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // ChunkSource.Buffered requires arrays.
     private void addBufferedChunks(List<ByteBuffer> chunkTerms, SourcePostings target) {
-        BitSet filter = new BitSet(1 << FILTER_BITS);
-        Postings[] postingsByTerm = new Postings[hashes.length];
-        for (int termIndex = 0; termIndex < hashes.length; termIndex++) {
-            filter.set((int) hashes[termIndex] & ((1 << FILTER_BITS) - 1));
-            postingsByTerm[termIndex] = new Postings(0);
-        }
+        // Each match is a term index above a posting.
+        LongArrayList matches = new LongArrayList(chunkTerms.size());
+        int[] counts = new int[hashes.getCount()];
         for (int ordinal = 0; ordinal < chunkTerms.size(); ordinal++) {
             ByteBuffer terms = chunkTerms.get(ordinal);
             int length = ChunkTerms.getLength(terms);
             liveChunkCount++;
             liveLength += length;
-            for (int index = 0, count = ChunkTerms.getTermCount(terms); index < count; index++) {
-                long term = ChunkTerms.getTerm(terms, index);
-                long hash = ChunkTerms.getHash(term);
-                if (!filter.get((int) hash & ((1 << FILTER_BITS) - 1))) {
-                    continue;
-                }
-                for (int termIndex = 0; termIndex < hashes.length; termIndex++) {
-                    if (hashes[termIndex] == hash) {
-                        postingsByTerm[termIndex].addPosting(
-                                ordinal,
-                                Postings.createImpact(ChunkTerms.getFrequency(term), Postings.encodeNorm(length)));
-                    }
+            byte[] bytes = terms.array();
+            for (int offset = terms.arrayOffset() + terms.position() + ChunkTerms.HEADER_BYTES,
+                            end = terms.arrayOffset() + terms.limit();
+                    offset < end;
+                    offset += ChunkTerms.TERM_BYTES) {
+                long hash = ChunkTerms.readHash(bytes, offset);
+                for (int termIndex = hashes.findTerm(hash, 0);
+                        termIndex >= 0;
+                        termIndex = hashes.findTerm(hash, termIndex + 1)) {
+                    counts[termIndex]++;
+                    matches.add((long) termIndex << Postings.BITS
+                            | Postings.createPosting(
+                                    ordinal,
+                                    Postings.createImpact(
+                                            ChunkTerms.readFrequency(bytes, offset), Postings.encodeNorm(length))));
                 }
             }
         }
-        for (int termIndex = 0; termIndex < hashes.length; termIndex++) {
-            target.setList(termIndex, new TermList.Decoded(postingsByTerm[termIndex]));
+        Postings[] postingsByTerm = new Postings[hashes.getCount()];
+        for (int index = 0; index < matches.size(); index++) {
+            long match = matches.getLong(index);
+            int termIndex = (int) (match >>> Postings.BITS);
+            postingsByTerm[termIndex] = postingsByTerm[termIndex] == null
+                    ? buffers.allocatePostings(counts[termIndex])
+                    : postingsByTerm[termIndex];
+            Postings postings = postingsByTerm[termIndex];
+            postings.addPosting(Postings.getOrdinal(match & ((1L << Postings.BITS) - 1)), Postings.getImpact(match));
+            if (postings.count == counts[termIndex]) {
+                target.setList(termIndex, new TermList.Decoded(postings));
+            }
         }
     }
 }

@@ -55,15 +55,6 @@ final class TermWeights {
         return 1 + (int) (weights[termIndex] * frequency / (frequency + damping));
     }
 
-    /** Returns the scores of the first {@code count} of {@code impacts}. */
-    int[] computeScores(int termIndex, char[] impacts, int count) {
-        int[] scores = new int[count];
-        for (int index = 0; index < count; index++) {
-            scores[index] = computeScore(termIndex, impacts[index]);
-        }
-        return scores;
-    }
-
     int getMaxScore(int termIndex) {
         return 1 + (int) weights[termIndex];
     }

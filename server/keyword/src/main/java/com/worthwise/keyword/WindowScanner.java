@@ -25,18 +25,26 @@ final class WindowScanner {
     private final boolean scoresAllPostings;
     private final ChunkPool pool;
     private final SearchStorage storage;
+    private final SearchBuffers buffers;
 
     /** Those of the current source, in descending weight. */
     private final List<TermList> lists = new ArrayList<>();
     /** By index in {@link #lists}, and one beyond: the highest score that the lists from that one on can give a chunk. */
     private int[] remainingScores = {};
 
-    private ScoreWindow window = new ScoreWindow(0);
+    private ScoreWindow window;
     private int windowCount;
     private long scannedWindowCount;
     private boolean stopped;
 
-    WindowScanner(TermWeights weights, boolean scoresAllPostings, ChunkPool pool, SearchStorage storage) {
+    WindowScanner(
+            TermWeights weights,
+            boolean scoresAllPostings,
+            ChunkPool pool,
+            SearchStorage storage,
+            SearchBuffers buffers) {
+        this.buffers = buffers;
+        window = buffers.getWindow(0);
         this.weights = weights;
         this.scoresAllPostings = scoresAllPostings;
         this.pool = pool;
@@ -55,7 +63,7 @@ final class WindowScanner {
         for (int termIndex : termIndexes) {
             TermList list = listsByTerm[termIndex];
             if (list != null) {
-                list.startScan(weights, termIndex);
+                list.startScan(weights, termIndex, buffers);
                 remainingScores[lists.size()] = weights.getMaxScore(termIndex);
                 lists.add(list);
             }
@@ -63,12 +71,12 @@ final class WindowScanner {
         for (int index = lists.size() - 1; index >= 0; index--) {
             remainingScores[index] += remainingScores[index + 1];
         }
-        window = new ScoreWindow(chunkCount);
+        window = buffers.getWindow(chunkCount);
         windowCount = Math.ceilDiv(chunkCount, ListPage.WINDOW_SIZE);
     }
 
-    /** The source starts at {@code firstChunkNumber}, and its pages for the window must be loaded. */
-    void scanWindow(int windowStart, IntPredicate allowed, int firstChunkNumber) {
+    /** The source starts at {@code firstChunkNumber}, and its pages for the window must be loaded. {@code allowed} is null if all chunks are. */
+    void scanWindow(int windowStart, @Nullable IntPredicate allowed, int firstChunkNumber) {
         if (++scannedWindowCount % STOP_CHECK_WINDOW_COUNT == 0 && storage.mustStopScan()) {
             stopped = true;
             return;
@@ -83,7 +91,9 @@ final class WindowScanner {
         for (int index = 0; index < leadingCount; index++) {
             lists.get(index).addScores(windowStart, window);
         }
-        window.retainAllowedChunks(windowStart, allowed);
+        if (allowed != null) {
+            window.retainAllowedChunks(windowStart, allowed);
+        }
         for (int index = leadingCount; index < lists.size() && window.getPassedCount() > 0; index++) {
             TermList list = lists.get(index);
             if (window.getPassedCount() * LOOKUP_COST < list.getPostingCount() / windowCount) {

@@ -1,17 +1,23 @@
 package com.worthwise.extent.file;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** Blocks that end with the CRC-32C of their other bytes. */
 public final class Checksums {
     public static final int BYTES = Integer.BYTES;
 
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private Checksums() {}
 
     public static void writeChecksum(byte[] bytes, int offset, int blockBytes) {
-        int checksum = computeChecksum(ByteBuffer.wrap(bytes, offset, blockBytes - BYTES));
-        ByteBuffer.wrap(bytes).putInt(offset + blockBytes - BYTES, checksum);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, blockBytes - BYTES);
+        INTS.set(bytes, offset + blockBytes - BYTES, (int) checksum.getValue());
     }
 
     /** Checks the remaining bytes of {@code block}, and changes its position and limit. */

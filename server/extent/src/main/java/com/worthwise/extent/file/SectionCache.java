@@ -43,7 +43,21 @@ public final class SectionCache {
     private static final Cleaner CLEANER = Cleaner.create();
 
     /** The section at {@code offset} of the file with {@code fileToken}. */
-    public record Key(Object fileToken, long offset, int sizeBytes) {}
+    public record Key(Object fileToken, long offset, int sizeBytes) {
+        /** The generated methods call method handles, which are not inlined this deep in a search. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key
+                    && offset == key.offset
+                    && sizeBytes == key.sizeBytes
+                    && fileToken.equals(key.fileToken);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * fileToken.hashCode() + Long.hashCode(offset);
+        }
+    }
 
     /** A use of the budget. Its fields change only under the cache's lock, while it is not in the eviction order. */
     public abstract static class Entry {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * The forward format: the terms of one chunk and its title, in no particular order.
@@ -23,8 +24,8 @@ public final class ChunkTerms {
 
     public static final int MAX_TEXT_FREQUENCY = MAX_FREQUENCY - MAX_TITLE_FREQUENCY;
     static final int MAX_LENGTH = Character.MAX_VALUE;
-    static final int HEADER_BYTES = Character.BYTES;
-    static final int TERM_BYTES = 5;
+    public static final int HEADER_BYTES = Character.BYTES;
+    public static final int TERM_BYTES = 5;
 
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -68,6 +69,21 @@ public final class ChunkTerms {
         int offset = terms.position() + HEADER_BYTES + index * TERM_BYTES;
         return Integer.toUnsignedLong(Bytes.getInt(terms, offset + 1)) << Byte.SIZE
                 | Byte.toUnsignedInt(terms.get(offset));
+    }
+
+    /** Returns the hash of the term that starts at {@code offset}. */
+    public static long readHash(ByteBuffer bytes, int offset) {
+        return Integer.toUnsignedLong(Bytes.getInt(bytes, offset + 1));
+    }
+
+    /** Like {@link #readHash(ByteBuffer, int)}, without the checks of a buffer. */
+    public static long readHash(byte[] bytes, int offset) {
+        return Integer.toUnsignedLong((int) BitUtil.VH_LE_INT.get(bytes, offset + 1));
+    }
+
+    /** Returns the frequency of the term that starts at {@code offset}. */
+    public static int readFrequency(byte[] bytes, int offset) {
+        return Byte.toUnsignedInt(bytes[offset]);
     }
 
     public static long getHash(long term) {

@@ -34,7 +34,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     public record Chunk(ByteString hash, ByteBuffer titleTerms, Supplier<byte[]> textReader) {
         /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
         public byte[] analyzeTerms() {
-            TermCounter counter = new TermCounter();
+            TermCounter counter = TermCounter.takeCounter();
             counter.addText(textReader.get());
             counter.addTerms(titleTerms, 1);
             return counter.encodeTerms();
@@ -66,7 +66,7 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
 
     /** Returns the terms that {@code title} adds to a chunk, in the format of {@link ChunkTerms}. */
     public static ByteBuffer analyzeTitle(byte[] title) {
-        TermCounter counter = new TermCounter();
+        TermCounter counter = TermCounter.takeCounter();
         counter.addTitle(title, TITLE_WEIGHT);
         return ByteBuffer.wrap(counter.encodeTerms());
     }

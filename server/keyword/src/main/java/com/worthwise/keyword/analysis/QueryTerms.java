@@ -50,16 +50,6 @@ public final class QueryTerms {
         return matchesText(ByteString.copyFromUtf8(KeywordDocument.joinTitleAndFileName(documentKey, title)));
     }
 
-    /** Returns true if {@code change} has one of the terms, or another with the same hash. */
-    public boolean isAffectedBy(TitleChange change) {
-        for (int index = 0; index < change.getTermCount(); index++) {
-            if (hashes.contains(change.getHash(index))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private boolean matchesWord(byte[] text, int start, int end) {
         for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end)) {
             if (terms.contains(UnsafeByteOperations.unsafeWrap(term))) {

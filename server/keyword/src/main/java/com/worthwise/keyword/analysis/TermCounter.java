@@ -8,6 +8,8 @@ import org.apache.lucene.util.BitUtil;
 /** Counts the term hashes of one chunk, and encodes them as {@link ChunkTerms}. For use by one thread. */
 final class TermCounter {
     private static final int INITIAL_CAPACITY = 128;
+    private static final int MAX_RETAINED_CAPACITY = 256;
+    private static final ThreadLocal<TermCounter> INSTANCES = ThreadLocal.withInitial(TermCounter::new);
     /** A sparse table has few collisions, each of which is a mispredicted branch. */
     private static final int SLOTS_PER_TERM = 8;
 
@@ -18,6 +20,21 @@ final class TermCounter {
 
     private int termCount;
     private int length;
+
+    private TermCounter() {}
+
+    /** Returns the empty counter of this thread, which is valid until the next call. */
+    static TermCounter takeCounter() {
+        TermCounter counter = INSTANCES.get();
+        if (counter.terms.length > MAX_RETAINED_CAPACITY) {
+            counter = new TermCounter();
+            INSTANCES.set(counter);
+        }
+        Arrays.fill(counter.slots, (char) 0);
+        counter.termCount = 0;
+        counter.length = 0;
+        return counter;
+    }
 
     /** Counts the terms of a chunk's {@code text}. It must precede {@link #addTerms}. */
     void addText(byte[] text) {

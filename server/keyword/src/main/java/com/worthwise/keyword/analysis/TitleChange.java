@@ -21,7 +21,7 @@ public record TitleChange(ByteBuffer terms) {
                 > MAX_TITLE_TERM_COUNT) {
             return null;
         }
-        TermCounter counter = new TermCounter();
+        TermCounter counter = TermCounter.takeCounter();
         counter.addTerms(previousTerms, -1);
         counter.addTerms(nextTerms, 1);
         return new TitleChange(ByteBuffer.wrap(counter.encodeTerms()));
@@ -32,7 +32,7 @@ public record TitleChange(ByteBuffer terms) {
         if (changes.size() == 1) {
             return changes.getFirst();
         }
-        TermCounter counter = new TermCounter();
+        TermCounter counter = TermCounter.takeCounter();
         changes.forEach(change -> counter.addTerms(change.terms, 1));
         return new TitleChange(ByteBuffer.wrap(counter.encodeTerms()));
     }
@@ -43,7 +43,7 @@ public record TitleChange(ByteBuffer terms) {
 
     /** Returns the {@link ChunkTerms} that {@code chunkTerms} have with the new title. */
     public byte[] applyToTerms(ByteBuffer chunkTerms) {
-        TermCounter counter = new TermCounter();
+        TermCounter counter = TermCounter.takeCounter();
         counter.addTerms(chunkTerms, 1);
         counter.addTerms(terms, 1);
         return counter.encodeTerms();

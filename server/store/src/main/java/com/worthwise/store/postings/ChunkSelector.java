@@ -7,7 +7,6 @@ import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
-import com.worthwise.protocol.text.ChunkHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -37,8 +36,9 @@ final class ChunkSelector {
     // The last document that was resolved, because consecutive chunks mostly share one.
     private @Nullable DocumentPage resolvedPage;
     private int resolvedIndex;
-    private List<EntryReference> newerEntries = List.of();
+    private final List<EntryReference> newerEntries = new ArrayList<>();
     private @Nullable EntryReference matchingHeader;
+    private @Nullable ByteString resolvedKey;
 
     ChunkSelector(
             PostingsContext context, WorkspacePostings postings, double pageLogRate, SearchKeywordsRequest request) {
@@ -46,7 +46,9 @@ final class ChunkSelector {
         this.postings = postings;
         this.pageLogRate = pageLogRate;
         filter = new AccessFilter(request.getFilter());
-        excludedKeys = new HashSet<>(request.getExcludedDocumentKeysList());
+        excludedKeys = request.getExcludedDocumentKeysCount() == 0
+                ? Set.of()
+                : new HashSet<>(request.getExcludedDocumentKeysList());
     }
 
     /**
@@ -75,20 +77,25 @@ final class ChunkSelector {
             reader.readRequestedSections();
             for (int index = 0; index < count; index++) {
                 DocumentPage page = sources.get(index).getPage(pageIndexes[index]);
-                ChunkHash hash = page.getHash(ordinals[index] - page.firstOrdinal);
-                EntryReference header = findMatchingHeader(page, documentIndexes[index]);
-                candidates.add(
-                        header == null || isEnded(page, hash)
-                                ? null
-                                : Candidate.newBuilder()
-                                        .setDocumentKey(header.getKey())
-                                        .setVersion(header.getVersion())
-                                        .setChunkHash(PostingsItems.toChunkHash(hash)));
+                candidates.add(createCandidate(page, documentIndexes[index], ordinals[index] - page.firstOrdinal));
             }
         } finally {
             postings.releasePages();
         }
         return candidates;
+    }
+
+    /** Returns null if the search may not return the chunk. */
+    private Candidate.@Nullable Builder createCandidate(DocumentPage page, int documentIndex, int itemIndex) {
+        EntryReference header = findMatchingHeader(page, documentIndex);
+        if (header == null || isEnded(page, itemIndex)) {
+            return null;
+        }
+        resolvedKey = resolvedKey == null ? header.getKey() : resolvedKey;
+        return Candidate.newBuilder()
+                .setDocumentKey(resolvedKey)
+                .setVersion(header.getVersion())
+                .setChunkHash(PostingsItems.toChunkHash(page.getHashHigh(itemIndex), page.getHashLow(itemIndex)));
     }
 
     /** Returns the ordinals of the selected chunks of {@code source}, and possibly others. It omits some if {@code mustStop} becomes true. */
@@ -198,13 +205,13 @@ final class ChunkSelector {
             if (!changedHashes.contains(documents.getDocumentHash(index))) {
                 if (matchesByAccessId.computeIfAbsent(
                                 documents.getAccessId(index),
-                                (long _) -> filter.matchesAccess(documents.getAccess(documentIndex)))
+                                (long _) -> filter.matchesAccess(documents, documentIndex))
                         && !isExcluded(new EntryReference(page, index))) {
                     selected.set(page.firstOrdinal + start, page.firstOrdinal + end);
                 }
             } else if (findMatchingHeader(page, index) != null) {
                 for (int itemIndex = start; itemIndex < end; itemIndex++) {
-                    selected.set(page.firstOrdinal + itemIndex, !isEnded(page, page.getHash(itemIndex)));
+                    selected.set(page.firstOrdinal + itemIndex, !isEnded(page, itemIndex));
                 }
             }
         }
@@ -218,21 +225,23 @@ final class ChunkSelector {
         if (!page.equals(resolvedPage) || documentIndex != resolvedIndex) {
             resolvedPage = page;
             resolvedIndex = documentIndex;
-            newerEntries = postings.listNewerEntries(page, documentIndex);
+            resolvedKey = null;
+            postings.findNewerEntries(page, documentIndex, newerEntries);
             EntryReference header =
                     newerEntries.isEmpty() ? new EntryReference(page, documentIndex) : newerEntries.getFirst();
-            matchingHeader = filter.matchesAccess(header.source().documents.getAccess(header.documentIndex()))
-                            && !isExcluded(header)
-                    ? header
-                    : null;
+            matchingHeader =
+                    filter.matchesAccess(header.source().documents, header.documentIndex()) && !isExcluded(header)
+                            ? header
+                            : null;
         }
         return matchingHeader;
     }
 
-    /** {@code hash} is that of a chunk of the last resolved document. */
-    private boolean isEnded(DocumentPage page, ChunkHash hash) {
-        for (EntryReference newer : newerEntries) {
-            if (page.isEndedBy(newer, hash)) {
+    /** The chunk at {@code itemIndex} belongs to the last resolved document. */
+    private boolean isEnded(DocumentPage page, int itemIndex) {
+        for (int index = 0; index < newerEntries.size(); index++) {
+            EntryReference newer = newerEntries.get(index);
+            if (((DocumentPage) newer.source()).endsChunk(newer.documentIndex(), page, itemIndex)) {
                 return true;
             }
         }

@@ -2,14 +2,11 @@ package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.BufferedDocuments;
-import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.DocumentSource;
-import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.StoredDocuments;
 import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,7 +17,8 @@ final class DocumentPage extends DocumentSource {
     /** The ordinal of the first chunk in its source. */
     final int firstOrdinal;
 
-    private final IntFunction<ChunkHash> hashes;
+    /** In the bytes of stored documents. */
+    private final int hashesOffset;
 
     // The hashes of the last long document that was asked about.
     private int hashedDocumentIndex = -1;
@@ -29,35 +27,43 @@ final class DocumentPage extends DocumentSource {
     DocumentPage(int layerIndex, BufferedDocuments documents) {
         super(layerIndex, documents);
         firstOrdinal = 0;
-        hashes = index -> DocumentEntry.getItemHash(documents.getItemArray(index), documents.getItemStart(index));
+        hashesOffset = 0;
     }
 
-    /** {@code bytes} starts with {@link PageExtent#getSection}. */
-    DocumentPage(int layerIndex, ByteString workspaceKey, PageExtent extent, ByteBuffer bytes) {
-        super(layerIndex, new StoredDocuments(workspaceKey, bytes));
+    /** {@link PageExtent#getSection} begins at {@code start} of {@code bytes}. */
+    DocumentPage(int layerIndex, ByteString workspaceKey, PageExtent extent, ByteBuffer bytes, int start) {
+        super(layerIndex, new StoredDocuments(workspaceKey, bytes, start));
         firstOrdinal = extent.getFirstOrdinal();
-        int hashesOffset = extent.entry().documentBytes();
-        hashes = index -> PageExtent.getHash(documents, bytes, hashesOffset, index);
+        hashesOffset = start + extent.entry().documentBytes();
     }
 
-    ChunkHash getHash(int itemIndex) {
-        return hashes.apply(itemIndex);
+    long getHashHigh(int itemIndex) {
+        return documents instanceof BufferedDocuments buffered
+                ? buffered.getHashHigh(itemIndex)
+                : PageExtent.getHashHigh(documents, documents.getBytes(0), hashesOffset, itemIndex);
     }
 
-    /** Returns true if {@code newer}, an entry of the same document, ends this page's chunk with {@code hash}. */
-    boolean isEndedBy(EntryReference newer, ChunkHash hash) {
+    long getHashLow(int itemIndex) {
+        return documents instanceof BufferedDocuments buffered
+                ? buffered.getHashLow(itemIndex)
+                : PageExtent.getHashLow(documents.getBytes(0), hashesOffset, itemIndex);
+    }
+
+    /** Returns true if the entry at {@code documentIndex} ends the chunk at {@code itemIndex} of {@code older}, a chunk of the same document. */
+    boolean endsChunk(int documentIndex, DocumentPage older, int itemIndex) {
+        long high = older.getHashHigh(itemIndex);
+        long low = older.getHashLow(itemIndex);
         // A buffer's header also lists the chunks that the buffer holds, whose terms can include another title.
-        return !newer.keepsItem(this, hash)
-                || (newer.source().documents instanceof BufferedDocuments
-                        && ((DocumentPage) newer.source()).holdsChunk(newer.documentIndex(), hash));
+        return !documents.inheritsHash(documentIndex, high, low)
+                || (documents instanceof BufferedDocuments && holdsChunk(documentIndex, high, low));
     }
 
-    private boolean holdsChunk(int documentIndex, ChunkHash hash) {
+    private boolean holdsChunk(int documentIndex, long high, long low) {
         int start = documents.getFirstItemIndex(documentIndex);
         int end = documents.getFirstItemIndex(documentIndex + 1);
         if (end - start <= MAX_SCANNED_ITEM_COUNT) {
             for (int index = start; index < end; index++) {
-                if (getHash(index).equals(hash)) {
+                if (getHashHigh(index) == high && getHashLow(index) == low) {
                     return true;
                 }
             }
@@ -65,8 +71,10 @@ final class DocumentPage extends DocumentSource {
         }
         if (hashedDocumentIndex != documentIndex) {
             hashedDocumentIndex = documentIndex;
-            documentHashes = IntStream.range(start, end).mapToObj(hashes).collect(Collectors.toSet());
+            documentHashes = IntStream.range(start, end)
+                    .mapToObj(index -> new ChunkHash(getHashHigh(index), getHashLow(index)))
+                    .collect(Collectors.toSet());
         }
-        return documentHashes.contains(hash);
+        return documentHashes.contains(new ChunkHash(high, low));
     }
 }

@@ -104,7 +104,7 @@ final class IndexedChunkSelector {
 
     private void addHashPrefixes(DocumentList documents, IntArrayList prefixes) {
         for (int index = 0; index < documents.getDocumentCount(); index++) {
-            if (!TitleChanges.isChange(documents, index) && filter.matchesAccess(documents.getAccess(index))) {
+            if (!TitleChanges.isChange(documents, index) && filter.matchesAccess(documents, index)) {
                 prefixes.add(AccessIndex.getHashPrefix(documents.getDocumentHash(index)));
             }
         }

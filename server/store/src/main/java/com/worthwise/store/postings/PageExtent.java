@@ -76,12 +76,14 @@ record PageExtent(ExtentEntry entry) implements BlockLayout {
         return new FileSection(this, entry.offset(), entry.documentBytes() + getHashesBytes());
     }
 
-    /** Returns the hash of the chunk at {@code itemIndex}. The page's hashes start at {@code offset} of {@code bytes}. */
-    static ChunkHash getHash(DocumentList documents, ByteBuffer bytes, int offset, int itemIndex) {
-        int start = offset + itemIndex * HASH_SUFFIX_BYTES;
-        return new ChunkHash(
-                (long) documents.getChunkTag(itemIndex) << Integer.SIZE | Integer.toUnsignedLong(bytes.getInt(start)),
-                bytes.getLong(start + Integer.BYTES));
+    /** Returns {@link ChunkHash#high} of the chunk at {@code itemIndex}. The page's hashes start at {@code offset} of {@code bytes}. */
+    static long getHashHigh(DocumentList documents, ByteBuffer bytes, int offset, int itemIndex) {
+        return (long) documents.getChunkTag(itemIndex) << Integer.SIZE
+                | Integer.toUnsignedLong(bytes.getInt(offset + itemIndex * HASH_SUFFIX_BYTES));
+    }
+
+    static long getHashLow(ByteBuffer bytes, int offset, int itemIndex) {
+        return bytes.getLong(offset + itemIndex * HASH_SUFFIX_BYTES + Integer.BYTES);
     }
 
     @Override

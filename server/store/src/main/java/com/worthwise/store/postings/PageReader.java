@@ -40,10 +40,11 @@ abstract class PageReader implements ExtentFormat.ItemReader {
         PageExtent current = Objects.requireNonNull(page);
         ByteBuffer loadedHashes = hashes == null ? loadPage(current, blocks) : hashes;
         int endIndex = documents.getFirstItemIndex(documentIndex + 1);
-        List<byte[]> items = new ArrayList<>();
+        List<byte[]> items = new ArrayList<>(endIndex - documents.getFirstItemIndex(documentIndex));
         for (int index = documents.getFirstItemIndex(documentIndex); index < endIndex; index++) {
             items.add(PostingsItems.createStoredItem(
-                    PageExtent.getHash(documents, loadedHashes, 0, index),
+                    PageExtent.getHashHigh(documents, loadedHashes, 0, index),
+                    PageExtent.getHashLow(loadedHashes, 0, index),
                     getPayload(current.getFirstOrdinal() + index),
                     documents.getVersion(documentIndex)));
         }

@@ -4,6 +4,7 @@ import com.worthwise.extent.Segment;
 import com.worthwise.extent.SegmentContext;
 import com.worthwise.extent.file.ExtentMetrics;
 import com.worthwise.extent.file.SectionCache;
+import com.worthwise.keyword.SearchBuffers;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskException;
 import io.micrometer.core.instrument.Counter;
@@ -20,13 +21,14 @@ public final class PostingsContext extends SegmentContext {
     private static final double BUFFER_SHARE = 0.75;
 
     final EndedChunkCache endedChunks;
+    final SearchBuffers.Pool searchBuffers;
     final AccessIndexes accessIndexes;
     final Counter discardedPostings;
 
     /** The databases that must discard their postings when they next open. */
     private final Set<String> damagedPaths = ConcurrentHashMap.newKeySet();
 
-    /** {@code heapBytes} is for buffers and for the liveness of recently searched workspaces. {@code accessIndexBytes} is on the heap too. */
+    /** {@code heapBytes} is for the buffers of writes and searches, and for the liveness of recently searched workspaces. {@code accessIndexBytes} is on the heap too. */
     public PostingsContext(
             Disk disk,
             Executor backgroundExecutor,
@@ -42,7 +44,8 @@ public final class PostingsContext extends SegmentContext {
                 cache,
                 (long) (BUFFER_SHARE * (double) heapBytes),
                 metrics);
-        endedChunks = new EndedChunkCache(heapBytes - maxBufferBytes);
+        endedChunks = new EndedChunkCache((heapBytes - maxBufferBytes) / 2);
+        searchBuffers = new SearchBuffers.Pool((heapBytes - maxBufferBytes) / 2);
         accessIndexes = new AccessIndexes(this, accessIndexBytes);
         discardedPostings = metrics.registerCounter("discarded.indexes", "Times that damaged postings were deleted");
     }

@@ -5,6 +5,7 @@ import com.worthwise.extent.LayerSet;
 import com.worthwise.extent.LayeredDatabase;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
+import com.worthwise.keyword.SearchBuffers;
 import com.worthwise.keyword.TermRun;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.keyword.analysis.TitleChange;
@@ -112,9 +113,12 @@ public final class PostingsDatabase extends LayeredDatabase {
         // The vector store counts the same search in the same cache, under the first bytes of the key.
         double logRate = context.cache.recordSearch(request.getWorkspaceKey().substring(1));
         long startPutCount = context.endedChunks.getPutCount();
+        SearchBuffers buffers = context.searchBuffers.takeBuffers();
         try (WorkspaceLayers workspace = new WorkspaceLayers(context, layers, request.getWorkspaceKey(), null);
                 PostingsSearch search = new PostingsSearch(context, workspace, logRate, request, deadline)) {
-            return search.runSearch(startPutCount);
+            return search.runSearch(startPutCount, buffers);
+        } finally {
+            context.searchBuffers.releaseBuffers(buffers);
         }
     }
 

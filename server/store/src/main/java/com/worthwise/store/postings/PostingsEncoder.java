@@ -172,10 +172,10 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
 
     /** It precedes {@link #addItem} for the items of {@code entry}. */
     private void addRetitledChunks(DocumentEntry entry) {
-        ByteString key = entry.getKey();
-        if (!titleChanges.hasDocument(key)) {
+        if (titleChanges.isEmpty() || !titleChanges.hasDocument(entry.getKey())) {
             return;
         }
+        ByteString key = entry.getKey();
         // The items of one input have one version.
         Map<Long, Optional<TitleChange>> changesByVersion = new HashMap<>();
         for (int index = 0; index < entry.items.size(); index++) {

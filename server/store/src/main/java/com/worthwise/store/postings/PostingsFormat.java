@@ -72,12 +72,12 @@ final class PostingsFormat implements ExtentFormat {
 
     @Override
     public int getMinSummaryDocumentCount() {
-        return 48;
+        return 96;
     }
 
     @Override
     public int getSummaryCost() {
-        return 8;
+        return 16;
     }
 
     /** A search may have to summarize the whole buffer. */

@@ -1,8 +1,9 @@
 package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.BufferedDocuments;
-import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.KeyBytes;
 import com.worthwise.protocol.text.ChunkHash;
 import java.nio.ByteBuffer;
 
@@ -11,7 +12,7 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * buffered item = chunk hash (16 bytes) | 0 | ChunkTerms
- * reference     = chunk hash (16 bytes) | 0 | where its PostingsEncoder has the terms of a buffered item (4 bytes)
+ * reference     = chunk hash (16 bytes) | 0 | where its PostingsEncoder has the terms of a buffered item (8 bytes)
  * stored item   = chunk hash (16 bytes) | 1 | what its PageReader says about the chunk (8 bytes) | version of its entry (8 bytes)
  * </pre>
  */
@@ -27,33 +28,40 @@ final class PostingsItems {
         return chunkHash.isEmpty() ? TITLE_HASH : ChunkHash.fromBytes(chunkHash);
     }
 
-    static ByteString toChunkHash(ChunkHash itemHash) {
-        return itemHash.equals(TITLE_HASH) ? ByteString.EMPTY : itemHash.toBytes();
+    static ByteString toChunkHash(long high, long low) {
+        if (high == TITLE_HASH.high() && low == TITLE_HASH.low()) {
+            return ByteString.EMPTY;
+        }
+        return UnsafeByteOperations.unsafeWrap(allocateBytes(high, low, ChunkHash.BYTES));
     }
 
     static byte[] createBufferedItem(ChunkHash hash, byte[] terms) {
-        return allocateItem(hash, 0, terms.length).put(terms).array();
+        byte[] item = allocateBytes(hash.high(), hash.low(), PAYLOAD_OFFSET + terms.length);
+        System.arraycopy(terms, 0, item, PAYLOAD_OFFSET, terms.length);
+        return item;
     }
 
     static byte[] createReference(BufferedDocuments documents, int itemIndex, int referenceIndex) {
-        ChunkHash hash =
-                DocumentEntry.getItemHash(documents.getItemArray(itemIndex), documents.getItemStart(itemIndex));
-        return allocateItem(hash, 0, Integer.BYTES).putInt(referenceIndex).array();
+        byte[] item = allocateBytes(
+                documents.getHashHigh(itemIndex), documents.getHashLow(itemIndex), PAYLOAD_OFFSET + Long.BYTES);
+        KeyBytes.putLong(item, PAYLOAD_OFFSET, referenceIndex);
+        return item;
     }
 
     static int getReferenceIndex(byte[] reference) {
-        return ByteBuffer.wrap(reference).getInt(PAYLOAD_OFFSET);
+        return (int) KeyBytes.getLong(reference, PAYLOAD_OFFSET);
     }
 
-    static byte[] createStoredItem(ChunkHash hash, long payload, long version) {
-        return allocateItem(hash, 1, 2 * Long.BYTES)
-                .putLong(payload)
-                .putLong(version)
-                .array();
+    static byte[] createStoredItem(long hashHigh, long hashLow, long payload, long version) {
+        byte[] item = allocateBytes(hashHigh, hashLow, PAYLOAD_OFFSET + 2 * Long.BYTES);
+        item[ChunkHash.BYTES] = 1;
+        KeyBytes.putLong(item, PAYLOAD_OFFSET, payload);
+        KeyBytes.putLong(item, PAYLOAD_OFFSET + Long.BYTES, version);
+        return item;
     }
 
     static long getVersion(byte[] storedItem) {
-        return ByteBuffer.wrap(storedItem).getLong(PAYLOAD_OFFSET + Long.BYTES);
+        return KeyBytes.getLong(storedItem, PAYLOAD_OFFSET + Long.BYTES);
     }
 
     static boolean isStored(byte[] item) {
@@ -61,7 +69,7 @@ final class PostingsItems {
     }
 
     static long getPayload(byte[] storedItem) {
-        return ByteBuffer.wrap(storedItem).getLong(PAYLOAD_OFFSET);
+        return KeyBytes.getLong(storedItem, PAYLOAD_OFFSET);
     }
 
     static ByteBuffer getTerms(byte[] bufferedItem) {
@@ -73,10 +81,11 @@ final class PostingsItems {
         return ByteBuffer.wrap(documents.getItemArray(itemIndex), start, documents.getItemEnd(itemIndex) - start);
     }
 
-    private static ByteBuffer allocateItem(ChunkHash hash, int kind, int payloadBytes) {
-        return ByteBuffer.allocate(PAYLOAD_OFFSET + payloadBytes)
-                .putLong(hash.high())
-                .putLong(hash.low())
-                .put((byte) kind);
+    /** Returns an array that starts with a chunk hash. */
+    private static byte[] allocateBytes(long hashHigh, long hashLow, int sizeBytes) {
+        byte[] bytes = new byte[sizeBytes];
+        KeyBytes.putLong(bytes, 0, hashHigh);
+        KeyBytes.putLong(bytes, Long.BYTES, hashLow);
+        return bytes;
     }
 }

@@ -4,7 +4,9 @@ import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.ScoredChunk;
+import com.worthwise.keyword.SearchBuffers;
 import com.worthwise.keyword.SearchStorage;
+import com.worthwise.keyword.TermHashes;
 import com.worthwise.keyword.TermSearch;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.message.Candidate;
@@ -38,7 +40,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     private final List<PostingsSource> sources = new ArrayList<>();
 
     private final IntArrayList searchedChunkCounts = new IntArrayList();
-    private final Long2ObjectMap<Candidate.Builder> candidatesByChunk = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Candidate.Builder> candidatesByChunk;
     private @Nullable IndexedChunkSelector indexedSelector;
     private SectionReader termPages;
     private long examinedCount;
@@ -58,14 +60,17 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         postings = new WorkspacePostings(context, workspace, logRate);
         selector = new ChunkSelector(context, postings, pageLogRate, request);
         termPages = new SectionReader(context, pageLogRate);
+        candidatesByChunk =
+                new Long2ObjectOpenHashMap<>(Math.clamp(request.getCandidateCount() * 3L / 2, 0, MAX_SELECTION_COUNT));
     }
 
     /** {@code startPutCount} is as in {@link EndedChunkCache#findEndedChunks}. */
-    SearchKeywordsResponse.Builder runSearch(long startPutCount) {
+    SearchKeywordsResponse.Builder runSearch(long startPutCount, SearchBuffers buffers) {
+        TermHashes hashes = new TermHashes(request);
         postings.readSections();
         List<BitSet> endedChunks = postings.findEndedChunks(startPutCount);
         Map<PostingsSource, List<TitleChange.Range>> retitledChunks =
-                new RetitledChunkFinder(context, postings, pageLogRate).findRanges(request);
+                new RetitledChunkFinder(context, postings, pageLogRate).findRanges(request.getWorkspaceKey(), hashes);
         List<ChunkSource> chunkSources = new ArrayList<>();
         for (int index = 0; index < postings.sources.size(); index++) {
             PostingsSource source = postings.sources.get(index);
@@ -77,7 +82,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
                 searchedChunkCounts.add(chunkSources.getLast().getChunkCount());
             }
         }
-        TermSearch search = new TermSearch(request, chunkSources, this);
+        TermSearch search = new TermSearch(request, hashes, chunkSources, this, buffers);
         SearchKeywordsResponse.Builder response = SearchKeywordsResponse.newBuilder();
         if (!request.hasStatistics()) {
             response.setStatistics(search.computeStatistics());

@@ -4,17 +4,15 @@ import com.google.protobuf.ByteString;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.SectionReader;
+import com.worthwise.keyword.TermHashes;
 import com.worthwise.keyword.TermRun;
-import com.worthwise.keyword.analysis.QueryTerms;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.SearchKeywordsRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Finds the chunks whose frequencies of the terms of one search are changed by pending {@link TitleChanges}. */
 final class RetitledChunkFinder {
@@ -34,25 +32,20 @@ final class RetitledChunkFinder {
     }
 
     /** Call it once. The result lacks the sources without such chunks. */
-    Map<PostingsSource, List<TitleChange.Range>> findRanges(SearchKeywordsRequest request) {
-        List<PostingsSource> changedSources = postings.sources.stream()
-                .filter(PostingsSource::mayHaveTitleChanges)
-                .toList();
+    Map<PostingsSource, List<TitleChange.Range>> findRanges(ByteString workspaceKey, TermHashes hashes) {
+        List<PostingsSource> changedSources = new ArrayList<>(postings.sources.size());
+        for (PostingsSource source : postings.sources) {
+            if (source.mayHaveTitleChanges()) {
+                changedSources.add(source);
+            }
+        }
         if (changedSources.isEmpty()) {
             return rangesBySource;
         }
-        QueryTerms terms =
-                new QueryTerms(Stream.concat(request.getTermsList().stream(), request.getRequiredTermsList().stream())
-                        .toList());
-        visitPages(reader -> changedSources.forEach(source -> source.requestPage(0, reader)), () -> {
-            for (PostingsSource source : changedSources) {
-                for (TitleChanges.Pending change : TitleChanges.listChanges(source.getPage(0).documents)) {
-                    if (terms.isAffectedBy(change.getChange())) {
-                        changes.addChange(request.getWorkspaceKey(), change);
-                    }
-                }
-            }
-        });
+        visitPages(
+                reader -> changedSources.forEach(source -> source.requestPage(0, reader)),
+                () -> changedSources.forEach(
+                        source -> changes.addChanges(workspaceKey, source.getPage(0).documents, hashes)));
         List<ByteString> keys = List.copyOf(changes.listDocumentKeys());
         for (int start = 0; start < keys.size(); start += MAX_BATCH_DOCUMENT_COUNT) {
             List<ByteString> batch = keys.subList(start, Math.min(keys.size(), start + MAX_BATCH_DOCUMENT_COUNT));
@@ -62,6 +55,10 @@ final class RetitledChunkFinder {
     }
 
     private void visitPages(Consumer<SectionReader> requestPages, Runnable visitor) {
+        if (postings.isExact()) {
+            visitor.run();
+            return;
+        }
         try (SectionReader reader = new SectionReader(context, pageLogRate)) {
             requestPages.accept(reader);
             reader.readRequestedSections();
@@ -100,9 +97,9 @@ final class RetitledChunkFinder {
 
     /** A change applies only to compact runs: see {@link PostingsDatabase#countAllowedTitleChanges}. */
     private List<PostingsSource> listRuns(long documentHash) {
-        return postings.listSources(documentHash).stream()
-                .filter(source ->
-                        source instanceof RunSource && source.getChunkCount() <= TermRun.MAX_COMPACT_CHUNK_COUNT)
-                .toList();
+        List<PostingsSource> runs = postings.listSources(documentHash);
+        runs.removeIf(
+                source -> !(source instanceof RunSource) || source.getChunkCount() > TermRun.MAX_COMPACT_CHUNK_COUNT);
+        return runs;
     }
 }

@@ -6,14 +6,16 @@ import com.worthwise.extent.file.BlockLayout;
 import com.worthwise.extent.file.FileSection;
 import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.keyword.TermRun;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The consecutive {@link PageExtent}s of a segment that share one term run. For one thread. */
 final class RunLocation implements BlockLayout {
     private static final int MAX_ESTIMATED_STEP_COUNT = 4;
+    private static final int MAX_DECODED_PAGE_COUNT = 256;
 
     final Segment segment;
 
@@ -21,10 +23,23 @@ final class RunLocation implements BlockLayout {
     final int startIndex;
 
     final PageExtent lastPage;
-    private final Int2ObjectOpenHashMap<PageExtent> earlierPages = new Int2ObjectOpenHashMap<>(0);
+
+    /** A direct-mapped cache of the decoded pages, whose length is a power of 2. */
+    private final @Nullable PageExtent[] decodedPages;
 
     /** Identifies a run for as long as its segment file is open. */
-    record Key(Object fileToken, long offset) {}
+    record Key(Object fileToken, long offset) {
+        /** The generated methods call method handles, which are not inlined this deep in a search. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && offset == key.offset && fileToken.equals(key.fileToken);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * fileToken.hashCode() + Long.hashCode(offset);
+        }
+    }
 
     /** One page or the root of a run, which carry checksums of their own. */
     private record RunPart(SegmentFile file, int sizeBytes) implements BlockLayout {
@@ -43,6 +58,8 @@ final class RunLocation implements BlockLayout {
         this.segment = segment;
         lastPage = new PageExtent(segment.getExtent(lastIndex));
         startIndex = lastIndex - lastPage.getPageIndex();
+        decodedPages = new PageExtent[HashCommon.nextPowerOfTwo(Math.min(getPageCount(), MAX_DECODED_PAGE_COUNT))];
+        decodedPages[lastPage.getPageIndex() & (decodedPages.length - 1)] = lastPage;
     }
 
     /** Returns the runs of one workspace, in key order. */
@@ -77,10 +94,13 @@ final class RunLocation implements BlockLayout {
     }
 
     PageExtent getPage(int pageIndex) {
-        return pageIndex == lastPage.getPageIndex()
-                ? lastPage
-                : earlierPages.computeIfAbsent(
-                        pageIndex, (int _) -> new PageExtent(segment.getExtent(startIndex + pageIndex)));
+        int slot = pageIndex & (decodedPages.length - 1);
+        PageExtent page = decodedPages[slot];
+        if (page == null || page.getPageIndex() != pageIndex) {
+            page = new PageExtent(segment.getExtent(startIndex + pageIndex));
+            decodedPages[slot] = page;
+        }
+        return page;
     }
 
     /** Most pages are about equally full, so it starts near the result. Each step decodes an entry of the directory. */
@@ -105,8 +125,7 @@ final class RunLocation implements BlockLayout {
     }
 
     int findPageByHash(long documentHash) {
-        return new Segment.ExtentRange(segment, startIndex, startIndex + getPageCount()).findExtent(documentHash)
-                - startIndex;
+        return segment.directory.findExtent(startIndex, startIndex + getPageCount(), documentHash) - startIndex;
     }
 
     long getOffset() {

@@ -6,8 +6,10 @@ import com.worthwise.keyword.ChunkSource;
 import com.worthwise.keyword.TermRun;
 import com.worthwise.keyword.analysis.TitleChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,11 +26,25 @@ final class RunSource implements PostingsSource {
     private final boolean whole;
 
     /** All pages, followed by the run if it is read whole, or else null. */
-    private final @Nullable MemorySegment allPages;
+    private final @Nullable ByteBuffer allPages;
 
     private final @Nullable MemorySegment root;
-    private final Int2ObjectMap<MemorySegment> requestedPages = new Int2ObjectOpenHashMap<>(0);
-    private final Int2ObjectMap<DocumentPage> pages = new Int2ObjectOpenHashMap<>(0);
+
+    /** By page index, if {@link #allPages} is present. */
+    private final @Nullable DocumentPage[] presentPages;
+
+    private final Int2ObjectMap<RequestedPage> requestedPages;
+
+    private static final class RequestedPage {
+        final MemorySegment bytes;
+
+        @Nullable
+        DocumentPage page;
+
+        RequestedPage(MemorySegment bytes) {
+            this.bytes = bytes;
+        }
+    }
 
     /** Requests the root from {@code reader}, and all pages if they are few or {@code needsAllPages} is set. */
     RunSource(
@@ -42,8 +58,10 @@ final class RunSource implements PostingsSource {
         this.location = location;
         whole = location.getSizeBytes() <= MAX_WHOLE_BYTES;
         allPages = needsAllPages || location.getPagesBytes() <= MAX_WHOLE_BYTES
-                ? reader.requestSection(location.getSection(whole))
+                ? reader.requestSection(location.getSection(whole)).asByteBuffer()
                 : null;
+        presentPages = new DocumentPage[allPages == null ? 0 : location.getPageCount()];
+        requestedPages = allPages == null ? new Int2ObjectOpenHashMap<>() : Int2ObjectMaps.emptyMap();
         root = whole || location.getChunkCount() == 0 ? null : reader.requestSection(location.getRootSection());
     }
 
@@ -86,7 +104,9 @@ final class RunSource implements PostingsSource {
     public void requestPage(int pageIndex, SectionReader reader) {
         if (allPages == null && !requestedPages.containsKey(pageIndex)) {
             requestedPages.put(
-                    pageIndex, reader.requestSection(location.getPage(pageIndex).getSection()));
+                    pageIndex,
+                    new RequestedPage(
+                            reader.requestSection(location.getPage(pageIndex).getSection())));
         }
     }
 
@@ -94,7 +114,6 @@ final class RunSource implements PostingsSource {
     public void releasePages() {
         if (allPages == null) {
             requestedPages.clear();
-            pages.clear();
         }
     }
 
@@ -113,14 +132,20 @@ final class RunSource implements PostingsSource {
 
     @Override
     public DocumentPage getPage(int pageIndex) {
-        DocumentPage page = pages.get(pageIndex);
+        if (allPages == null) {
+            RequestedPage requested = requestedPages.get(pageIndex);
+            if (requested.page == null) {
+                requested.page = new DocumentPage(
+                        layerIndex, workspaceKey, location.getPage(pageIndex), requested.bytes.asByteBuffer(), 0);
+            }
+            return requested.page;
+        }
+        DocumentPage page = presentPages[pageIndex];
         if (page == null) {
             PageExtent extent = location.getPage(pageIndex);
-            MemorySegment bytes = allPages == null
-                    ? requestedPages.get(pageIndex)
-                    : allPages.asSlice(extent.entry().offset() - location.getOffset());
-            page = new DocumentPage(layerIndex, workspaceKey, extent, bytes.asByteBuffer());
-            pages.put(pageIndex, page);
+            page = new DocumentPage(layerIndex, workspaceKey, extent, allPages, (int)
+                    (extent.entry().offset() - location.getOffset()));
+            presentPages[pageIndex] = page;
         }
         return page;
     }
@@ -131,8 +156,7 @@ final class RunSource implements PostingsSource {
                 whole
                         ? TermRun.openWholeRun(
                                 Objects.requireNonNull(allPages)
-                                        .asSlice(location.getPagesBytes(), location.lastPage.getRunBytes())
-                                        .asByteBuffer(),
+                                        .slice((int) location.getPagesBytes(), location.lastPage.getRunBytes()),
                                 location.lastPage.getRootBytes())
                         : TermRun.openRun(Objects.requireNonNull(root).asByteBuffer()),
                 endedChunks,

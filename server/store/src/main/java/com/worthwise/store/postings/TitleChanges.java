@@ -1,9 +1,10 @@
 package com.worthwise.store.postings;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.DocumentList;
+import com.worthwise.extent.KeyBytes;
+import com.worthwise.keyword.TermHashes;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.Keys;
 import java.nio.ByteBuffer;
@@ -47,7 +48,7 @@ final class TitleChanges {
         }
 
         private int getTermsOffset() {
-            return ID_OFFSET + 1 + Byte.toUnsignedInt(access.byteAt(Long.BYTES));
+            return TitleChanges.getTermsOffset(access.byteAt(Long.BYTES));
         }
     }
 
@@ -64,30 +65,44 @@ final class TitleChanges {
     }
 
     static boolean isChange(byte[] key) {
-        int idOffset = key.length - ID_BYTES;
-        return idOffset > 0
-                && key[idOffset] == ID_MARKER
-                && idOffset
-                        == Keys.getWorkspaceKey(UnsafeByteOperations.unsafeWrap(key))
-                                        .size()
-                                + ID_OFFSET;
+        int idOffset = KeyBytes.getWorkspaceKeyBytes(key, 0) + ID_OFFSET;
+        return key.length == idOffset + ID_BYTES && key[idOffset] == ID_MARKER;
     }
 
     static boolean isChange(DocumentList documents, int documentIndex) {
-        return documents.getDocumentHash(documentIndex) == DOCUMENT_HASH && isChange(documents.copyKey(documentIndex));
+        return documents.getDocumentHash(documentIndex) == DOCUMENT_HASH
+                && documents.getBytes(documentIndex).get(documents.getIdOffset(documentIndex) + 1) == ID_MARKER;
     }
 
-    /** Returns the changes among {@code documents}, which are the first of their workspace in a layer. */
-    static List<Pending> listChanges(DocumentList documents) {
-        List<Pending> changes = new ArrayList<>(0);
+    /** Returns an index of {@code documents} before which all are changes. Later ones can be changes only if a document has their hash. */
+    static int skipChanges(DocumentList documents) {
+        int endIndex = documents.findDocument(DOCUMENT_HASH + 1);
+        // Documents with shorter IDs precede the changes, and those with longer ones follow.
+        return endIndex > 0 && isChange(documents, 0) && isChange(documents, endIndex - 1) ? endIndex : 0;
+    }
+
+    /** Adds those changes among {@code documents}, the first of their workspace in a layer, that have a term with one of {@code hashes}. */
+    void addChanges(ByteString workspaceKey, DocumentList documents, TermHashes hashes) {
         for (int index = 0;
                 index < documents.getDocumentCount() && documents.getDocumentHash(index) == DOCUMENT_HASH;
                 index++) {
-            if (isChange(documents, index)) {
-                changes.add(new Pending(documents.getVersion(index), documents.getAccess(index)));
+            if (!isChange(documents, index)) {
+                continue;
+            }
+            ByteBuffer bytes = documents.getBytes(index);
+            int start = documents.getAccessOffset(index);
+            if (hashes.matchesAnyTerm(
+                    bytes,
+                    start + getTermsOffset(bytes.get(start + Long.BYTES)),
+                    start + documents.getAccessBytes(index))) {
+                addChange(workspaceKey, new Pending(documents.getVersion(index), documents.getAccess(index)));
             }
         }
-        return changes;
+    }
+
+    /** Returns the offset of the {@link TitleChange} in the access of a change, whose document ID follows {@code idLengthByte}. */
+    private static int getTermsOffset(byte idLengthByte) {
+        return ID_OFFSET + 1 + Byte.toUnsignedInt(idLengthByte);
     }
 
     void addChange(ByteString workspaceKey, Pending change) {
@@ -101,6 +116,10 @@ final class TitleChanges {
         return changesByDocument.keySet();
     }
 
+    boolean isEmpty() {
+        return changesByDocument.isEmpty();
+    }
+
     boolean hasDocument(ByteString documentKey) {
         return changesByDocument.containsKey(documentKey);
     }
@@ -108,10 +127,12 @@ final class TitleChanges {
     /** Returns the sum of the changes that the items of an entry with {@code version} lack, or null if there is none. */
     @Nullable
     TitleChange findChange(ByteString documentKey, long version) {
-        List<TitleChange> changes = changesByDocument.getOrDefault(documentKey, List.of()).stream()
-                .filter(change -> change.version > version)
-                .map(Pending::getChange)
-                .toList();
+        List<TitleChange> changes = new ArrayList<>(1);
+        for (Pending change : changesByDocument.getOrDefault(documentKey, List.of())) {
+            if (change.version > version) {
+                changes.add(change.getChange());
+            }
+        }
         return changes.isEmpty() ? null : TitleChange.combineChanges(changes);
     }
 

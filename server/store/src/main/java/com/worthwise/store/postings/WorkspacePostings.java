@@ -12,12 +12,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of one searched workspace, and which of their chunks are live. For one thread. */
@@ -103,7 +101,7 @@ final class WorkspacePostings implements AutoCloseable {
         for (PostingsSource source : sources) {
             Object key = cached ? source.getKey() : null;
             BitSet known = key == null ? null : knownEnds.get(key);
-            endedChunks.add(known == null ? new BitSet() : (BitSet) known.clone());
+            endedChunks.add(known == null ? new BitSet(source.getChunkCount()) : (BitSet) known.clone());
             if (known == null) {
                 (key == null ? transientLayers : unknownLayers).set(source.getLayerIndex());
             }
@@ -154,11 +152,11 @@ final class WorkspacePostings implements AutoCloseable {
         return presences[rangeIndex];
     }
 
-    /** Returns the entries of one document in the layers that are newer than {@code page}, the newest first. Their pages must be available. */
-    List<EntryReference> listNewerEntries(DocumentPage page, int documentIndex) {
+    /** Replaces {@code entries} by those of one document in the layers that are newer than {@code page}, the newest first. Their pages must be available. */
+    void findNewerEntries(DocumentPage page, int documentIndex, List<EntryReference> entries) {
         long documentHash = page.documents.getDocumentHash(documentIndex);
-        List<EntryReference> entries = new ArrayList<>(0);
-        long absentLayers = absentLayersByHash.get(documentHash);
+        entries.clear();
+        long absentLayers = exact ? 0 : absentLayersByHash.get(documentHash);
         for (int layerIndex = 0; layerIndex < page.layerIndex; layerIndex++) {
             DocumentPresence presence = findPresence(layerIndex);
             if (presence != null && (absentLayers & (1L << layerIndex)) != 0) {
@@ -166,23 +164,23 @@ final class WorkspacePostings implements AutoCloseable {
             }
             PostingsSource source = sources.get(findSourceIndex(layerIndex, documentHash));
             DocumentPage newerPage = source.getPage(source.findPageByHash(documentHash));
-            newerPage.addEntries(documentHash, entries);
+            int newerIndex = newerPage.documents.findSameDocument(page.documents, documentIndex);
+            if (newerIndex >= 0) {
+                entries.add(new EntryReference(newerPage, newerIndex));
+            }
             if (presence != null) {
                 presence.addExtent(documentHash, newerPage.documents);
             }
         }
-        if (!entries.isEmpty()) {
-            byte[] key = page.documents.copyKey(documentIndex);
-            entries.removeIf(entry -> !Arrays.equals(entry.source().documents.copyKey(entry.documentIndex()), key));
-        }
-        return entries;
     }
 
     /** Returns the one source of each layer that can have {@code documentHash}. */
     List<PostingsSource> listSources(long documentHash) {
-        return IntStream.range(0, layerEnds.size())
-                .mapToObj(layerIndex -> sources.get(findSourceIndex(layerIndex, documentHash)))
-                .toList();
+        List<PostingsSource> found = new ArrayList<>(layerEnds.size());
+        for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
+            found.add(sources.get(findSourceIndex(layerIndex, documentHash)));
+        }
+        return found;
     }
 
     /** Returns an unsigned upper bound of the document hashes of {@code source}. */
@@ -194,8 +192,10 @@ final class WorkspacePostings implements AutoCloseable {
     }
 
     void releasePages() {
-        sources.forEach(PostingsSource::releasePages);
-        absentLayersByHash.clear();
+        if (!exact) {
+            sources.forEach(PostingsSource::releasePages);
+            absentLayersByHash.clear();
+        }
     }
 
     @Override
@@ -214,34 +214,36 @@ final class WorkspacePostings implements AutoCloseable {
                     continue;
                 }
                 for (int pageIndex = 0; pageIndex < source.getPageCount(); pageIndex++) {
-                    DocumentPage page = source.getPage(pageIndex);
-                    for (int index = 0; index < page.documents.getDocumentCount(); index++) {
-                        if (!TitleChanges.isChange(page.documents, index)) {
-                            markEndedChunks(new EntryReference(page, index), layerIndex, endedChunks);
-                        }
-                    }
+                    markEndedChunks(source.getPage(pageIndex), layerIndex, endedChunks);
                 }
             }
         }
     }
 
-    private void markEndedChunks(EntryReference newer, int layerIndex, List<BitSet> endedChunks) {
-        DocumentList newerDocuments = newer.source().documents;
-        long documentHash = newerDocuments.getDocumentHash(newer.documentIndex());
-        int sourceIndex = findSourceIndex(layerIndex, documentHash);
-        DocumentPage page =
-                sources.get(sourceIndex).getPage(sources.get(sourceIndex).findPageByHash(documentHash));
-        DocumentList documents = page.documents;
-        for (int index = documents.findDocument(documentHash);
-                index < documents.getDocumentCount() && documents.getDocumentHash(index) == documentHash;
-                index++) {
-            int start = documents.getFirstItemIndex(index);
-            int end = documents.getFirstItemIndex(index + 1);
-            if (start < end && Arrays.equals(documents.copyKey(index), newerDocuments.copyKey(newer.documentIndex()))) {
-                for (int itemIndex = start; itemIndex < end; itemIndex++) {
-                    if (page.isEndedBy(newer, page.getHash(itemIndex))) {
-                        endedChunks.get(sourceIndex).set(page.firstOrdinal + itemIndex);
-                    }
+    /** Marks the chunks of the layer at {@code layerIndex} that the entries of {@code newer} end. */
+    private void markEndedChunks(DocumentPage newer, int layerIndex, List<BitSet> endedChunks) {
+        DocumentList newerDocuments = newer.documents;
+        for (int newerIndex = TitleChanges.skipChanges(newerDocuments);
+                newerIndex < newerDocuments.getDocumentCount();
+                newerIndex++) {
+            long documentHash = newerDocuments.getDocumentHash(newerIndex);
+            int sourceIndex = findSourceIndex(layerIndex, documentHash);
+            PostingsSource source = sources.get(sourceIndex);
+            if (source.getChunkCount() == 0) {
+                continue;
+            }
+            DocumentPage page = source.getPage(source.findPageByHash(documentHash));
+            int index = page.documents.findSameDocument(newerDocuments, newerIndex);
+            if (index < 0) {
+                continue;
+            }
+            BitSet ended = endedChunks.get(sourceIndex);
+            for (int itemIndex = page.documents.getFirstItemIndex(index),
+                            end = page.documents.getFirstItemIndex(index + 1);
+                    itemIndex < end;
+                    itemIndex++) {
+                if (!ended.get(page.firstOrdinal + itemIndex) && newer.endsChunk(newerIndex, page, itemIndex)) {
+                    ended.set(page.firstOrdinal + itemIndex);
                 }
             }
         }
@@ -249,12 +251,12 @@ final class WorkspacePostings implements AutoCloseable {
 
     /** Returns the index of the only source of a layer that can have {@code documentHash}. */
     private int findSourceIndex(int layerIndex, long documentHash) {
-        int startIndex = layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1);
-        return startIndex
-                + DocumentList.findFirstIndex(
-                        layerEnds.getInt(layerIndex) - startIndex - 1,
-                        index -> Long.compareUnsigned(
-                                        sources.get(startIndex + index + 1).getFirstDocumentHash(0), documentHash)
-                                > 0);
+        int low = layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1);
+        for (int count = layerEnds.getInt(layerIndex) - low; count > 1; count -= count / 2) {
+            low += Long.compareUnsigned(sources.get(low + count / 2).getFirstDocumentHash(0), documentHash) <= 0
+                    ? count / 2
+                    : 0;
+        }
+        return low;
     }
 }
