@@ -1,7 +1,6 @@
 package com.worthwise.extent;
 
 import com.worthwise.extent.file.Checksums;
-import java.nio.ByteBuffer;
 
 /** Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. */
 public final class BlockWindow {
@@ -19,19 +18,28 @@ public final class BlockWindow {
 
     /** Fills {@code target} with the block at {@code offset}, verifies its checksum, and returns {@code target}. */
     public byte[] readBlock(long offset, byte[] target) {
-        if (!Checksums.isIntact(ByteBuffer.wrap(readBytes(offset, target)))) {
+        return readBlock(offset, target, target.length);
+    }
+
+    /** The same for a block of {@code sizeBytes}, at the start of {@code target}. */
+    public byte[] readBlock(long offset, byte[] target, int sizeBytes) {
+        if (!Checksums.isIntact(readBytes(offset, target, sizeBytes), sizeBytes)) {
             throw segment.file.createCorruption("a checksum does not match", offset);
         }
         return target;
     }
 
-    /** The same without a checksum. */
+    /** Fills {@code target} without a checksum, and returns it. */
     public byte[] readBytes(long offset, byte[] target) {
-        for (int copiedBytes = 0; copiedBytes < target.length; ) {
+        return readBytes(offset, target, target.length);
+    }
+
+    public byte[] readBytes(long offset, byte[] target, int sizeBytes) {
+        for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
             long position = offset + copiedBytes;
             if (position < windowOffset || position >= windowOffset + windowBytes) {
                 int readAheadBytes = Math.clamp(
-                        Math.max(2 * window.length, target.length - copiedBytes),
+                        Math.max(4 * window.length, sizeBytes - copiedBytes),
                         MIN_READ_AHEAD_BYTES,
                         MAX_READ_AHEAD_BYTES);
                 window = readAheadBytes > window.length ? new byte[readAheadBytes] : window;
@@ -40,7 +48,7 @@ public final class BlockWindow {
                 windowOffset = position;
             }
             int start = (int) (position - windowOffset);
-            int count = Math.min(target.length - copiedBytes, windowBytes - start);
+            int count = Math.min(sizeBytes - copiedBytes, windowBytes - start);
             System.arraycopy(window, start, target, copiedBytes, count);
             copiedBytes += count;
         }

@@ -96,7 +96,7 @@ public final class BufferedDocuments extends DocumentList {
     }
 
     DocumentEntry decodeEntry(int documentIndex, BiFunction<BufferedDocuments, Integer, byte[]> readItem) {
-        List<byte[]> items = new ArrayList<>();
+        List<byte[]> items = new ArrayList<>(firstItemIndexes[documentIndex + 1] - firstItemIndexes[documentIndex]);
         for (int index = firstItemIndexes[documentIndex]; index < firstItemIndexes[documentIndex + 1]; index++) {
             items.add(readItem.apply(this, index));
         }

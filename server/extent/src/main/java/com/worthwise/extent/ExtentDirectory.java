@@ -140,6 +140,10 @@ public final class ExtentDirectory {
         }
     }
 
+    public boolean hasFourSizes(int index) {
+        return hasFlag(index, HAS_FOUR_SIZES);
+    }
+
     boolean deletesWorkspace(int index) {
         return hasFlag(index, DELETES_WORKSPACE);
     }

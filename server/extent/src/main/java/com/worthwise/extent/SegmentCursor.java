@@ -17,6 +17,7 @@ final class SegmentCursor implements EntryCursor {
 
     private int extentIndex = -1;
     private @Nullable StoredDocuments documents;
+    private byte[] documentBytes = {};
     private int documentIndex;
     private byte @Nullable [] key;
 
@@ -83,9 +84,13 @@ final class SegmentCursor implements EntryCursor {
     private StoredDocuments loadDocuments(int index) {
         if (documents == null || index != extentIndex) {
             ExtentEntry extent = segment.getExtent(index);
+            // Entries are copies, so only the previous documents refer to these bytes.
+            documents = null;
+            documentBytes =
+                    extent.documentBytes() > documentBytes.length ? new byte[extent.documentBytes()] : documentBytes;
             documents = new StoredDocuments(
                     segment.directory.getWorkspaceKey(index),
-                    ByteBuffer.wrap(window.readBlock(extent.offset(), new byte[extent.documentBytes()])));
+                    ByteBuffer.wrap(window.readBlock(extent.offset(), documentBytes, extent.documentBytes())));
             extentIndex = index;
             items.enterExtent(index, extent);
         }

@@ -1,6 +1,7 @@
 package com.worthwise.keyword;
 
 import com.worthwise.keyword.analysis.Bytes;
+import org.apache.lucene.util.ArrayUtil;
 
 /** Decodes what {@link BitWriter} wrote. The last bit must be followed by eight readable bytes. */
 final class BitReader {
@@ -9,6 +10,12 @@ final class BitReader {
 
     byte[] bytes = {};
     int bitOffset;
+
+    /** Returns {@link #bytes}, with at least {@code sizeBytes} of arbitrary content. */
+    byte[] reserveBytes(int sizeBytes) {
+        bytes = ArrayUtil.growNoCopy(bytes, sizeBytes);
+        return bytes;
+    }
 
     long readBits(int bitCount) {
         long value = Bytes.getBits(bytes, bitOffset) & ((1L << bitCount) - 1);

@@ -17,6 +17,12 @@ final class BitWriter {
 
     private int pendingBitCount;
 
+    void clearBits() {
+        sizeBytes = 0;
+        pendingBits = 0;
+        pendingBitCount = 0;
+    }
+
     int getSizeBits() {
         return sizeBytes * Byte.SIZE + pendingBitCount;
     }

@@ -136,9 +136,10 @@ final class ListPage {
             int firstBucket = Math.min(page.bucketCount, (windowStart - page.firstOrdinal) >>> lowBitCount);
             bucketCount = Math.min(page.bucketCount - firstBucket, WINDOW_SIZE >>> lowBitCount);
             int boundsBytes = (bucketCount + 1) * Character.BYTES;
-            int start = page.getBucketStart(firstBucket) * postingBits >>> 3;
+            int start = page.getBucketStart(firstBucket) * postingBits / Byte.SIZE;
             // The bounds and the trailer provide the bytes that a load needs after the last posting.
-            int sizeBytes = (page.getBucketStart(firstBucket + bucketCount) * postingBits >>> 3) + Long.BYTES - start;
+            int sizeBytes =
+                    page.getBucketStart(firstBucket + bucketCount) * postingBits / Byte.SIZE + Long.BYTES - start;
             bytes = buffers.getWindowBytes(boundsBytes + sizeBytes);
             page.page.get(page.bucketsOffset + firstBucket * Character.BYTES, bytes, 0, boundsBytes);
             page.page.get(start, bytes, boundsBytes, sizeBytes);
@@ -199,11 +200,11 @@ final class ListPage {
         }
     }
 
-    /** Adds all postings to {@code target}, with {@code hash}. */
-    void readPostings(long hash, PackedPostings target) {
+    /** Adds all postings to {@code target}, with {@code hash}. It overwrites the bytes of {@code scratch}. */
+    void readPostings(long hash, PackedPostings target, BitReader scratch) {
         long[] postings = target.reserveElements(getBucketStart(bucketCount));
-        byte[] bytes = new byte[page.limit()];
-        page.get(0, bytes);
+        byte[] bytes = scratch.reserveBytes(page.limit());
+        page.get(0, bytes, 0, page.limit());
         int lowMask = (1 << lowBitCount) - 1;
         int postingMask = (1 << postingBits) - 1;
         int start = target.count;

@@ -4,7 +4,7 @@ package com.worthwise.keyword;
 final class MergedStream implements PostingStream {
     private final Side left;
     private final Side right;
-    private final PackedPostings batch = new PackedPostings();
+    private final PackedPostings batch;
 
     private static final class Side {
         final PostingStream stream;
@@ -25,7 +25,8 @@ final class MergedStream implements PostingStream {
         }
     }
 
-    MergedStream(PostingStream left, PostingStream right) {
+    MergedStream(PostingStream left, PostingStream right, RunBuffers buffers) {
+        batch = buffers.takeList();
         this.left = new Side(left);
         this.right = new Side(right);
     }

@@ -2,7 +2,6 @@ package com.worthwise.keyword;
 
 import com.worthwise.keyword.analysis.ChunkTerms;
 import com.worthwise.keyword.analysis.TitleChange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,25 +11,28 @@ final class RetitledStream implements PostingStream {
     /** Ascending {@link PackedPostings} with signed frequencies. */
     private final long[] differences;
 
-    private final PackedPostings batch = new PackedPostings();
+    private final PackedPostings batch;
+    private final int differenceCount;
     private int nextIndex;
 
     /** {@code ranges} must not overlap. */
-    RetitledStream(PostingStream source, List<TitleChange.Range> ranges) {
+    RetitledStream(PostingStream source, List<TitleChange.Range> ranges, RunBuffers buffers) {
+        batch = buffers.takeList();
         this.source = source;
-        LongArrayList postings = new LongArrayList();
+        PackedPostings postings = buffers.takeList();
         for (TitleChange.Range range : ranges) {
-            for (int ordinal = range.startOrdinal(); ordinal < range.endOrdinal(); ordinal++) {
-                for (int index = 0; index < range.change().getTermCount(); index++) {
-                    postings.add(PackedPostings.createPosting(
-                            range.change().getHash(index),
-                            ordinal,
-                            range.change().getDifference(index) & 0xFF));
+            for (int index = 0; index < range.change().getTermCount(); index++) {
+                long hash = range.change().getHash(index);
+                int difference = range.change().getDifference(index) & 0xFF;
+                for (int ordinal = range.startOrdinal(); ordinal < range.endOrdinal(); ordinal++) {
+                    postings.reserveElements(1)[postings.count++] =
+                            PackedPostings.createPosting(hash, ordinal, difference);
                 }
             }
         }
-        differences = postings.toLongArray();
-        Arrays.sort(differences);
+        differences = postings.elements;
+        differenceCount = postings.count;
+        Arrays.sort(differences, 0, differenceCount);
     }
 
     @Override
@@ -39,11 +41,11 @@ final class RetitledStream implements PostingStream {
         while (batch.count == 0) {
             PackedPostings postings = source.readBatch();
             long maxPosting = postings.count == 0 ? Long.MAX_VALUE : postings.elements[postings.count - 1] | 0xFF;
-            if (nextIndex == differences.length || differences[nextIndex] > maxPosting) {
+            if (nextIndex == differenceCount || differences[nextIndex] > maxPosting) {
                 return postings;
             }
             int start = 0;
-            for (; nextIndex < differences.length && differences[nextIndex] <= maxPosting; nextIndex++) {
+            for (; nextIndex < differenceCount && differences[nextIndex] <= maxPosting; nextIndex++) {
                 start = copyThroughDifference(postings, start, differences[nextIndex]);
             }
             batch.addPostings(postings.elements, start, postings.count);

@@ -8,15 +8,17 @@ final class RunCursor implements PostingStream {
     private final RunInput input;
     private final int[] newOrdinals;
     private final TermPage termPage;
-    private final PackedPostings batch = new PackedPostings();
+    private final PackedPostings batch;
+    private final BitReader listReader = new BitReader();
     private int nextPageIndex;
     private int nextGroup;
 
-    RunCursor(MergeInput source) {
+    RunCursor(MergeInput source, RunBuffers buffers) {
+        batch = buffers.takeList();
         run = source.run();
         input = source.input();
         newOrdinals = source.newOrdinals();
-        termPage = new TermPage();
+        termPage = buffers.takeTermPage();
     }
 
     @Override
@@ -43,7 +45,8 @@ final class RunCursor implements PostingStream {
         int pageIndex = nextPageIndex++;
         ByteBuffer page = input.readRange(run.getPageOffset(pageIndex), run.getPageBytes(pageIndex));
         if (run.isListPage(pageIndex)) {
-            new ListPage(page, run.getFirstOrdinal(pageIndex)).readPostings(run.getFirstHash(pageIndex), batch);
+            new ListPage(page, run.getFirstOrdinal(pageIndex))
+                    .readPostings(run.getFirstHash(pageIndex), batch, listReader);
         } else {
             termPage.openPage(page, page.position(), page.remaining(), run.getChunkCount());
             nextGroup = 0;

@@ -14,6 +14,7 @@ final class RunEncoder {
     private static final int MIN_POSTINGS_PER_WINDOW = 4;
 
     private final RunOutput output;
+    private final BitWriter root;
     private final char[] lengths;
     /** Null for a compact run, like {@link #listPages}. */
     private final byte @Nullable [] norms;
@@ -23,16 +24,18 @@ final class RunEncoder {
     private final int termPageBytes;
     private final int minListPageCount;
     /** Three elements for each page. */
-    private final LongArrayList pageEntries = new LongArrayList();
+    private final LongArrayList pageEntries = new LongArrayList(3);
     /** The unwritten postings of a term that can continue in the next batch. */
-    private final PackedPostings pending = new PackedPostings();
+    private final PackedPostings pending;
 
     private boolean hasListPage;
     private long termPageHash;
     private long sizeBytes;
 
     /** {@code lengths} has an element for each chunk. */
-    RunEncoder(char[] lengths, RunOutput output) {
+    RunEncoder(char[] lengths, RunOutput output, RunBuffers buffers) {
+        pending = buffers.takeList();
+        root = buffers.takeWriter();
         if (lengths.length >= 1 << PackedPostings.ORDINAL_BITS) {
             throw new IllegalArgumentException(
                     "chunkCount=" + lengths.length + " of a run must be below " + (1 << PackedPostings.ORDINAL_BITS));
@@ -42,7 +45,7 @@ final class RunEncoder {
         boolean compact = TermRun.isCompact(lengths.length);
         norms = compact ? null : writeLengthPages();
         listPages = norms == null ? null : new ListPage.Builder(norms);
-        termPages = new TermPage.Builder(lengths.length, norms);
+        termPages = new TermPage.Builder(lengths.length, norms, buffers);
         termPageBytes = compact ? COMPACT_TERM_PAGE_BYTES : LARGE_TERM_PAGE_BYTES;
         minListPageCount = Math.clamp(
                 MIN_POSTINGS_PER_WINDOW * (long) (lengths.length >>> ListPage.WINDOW_BITS),
@@ -84,7 +87,7 @@ final class RunEncoder {
             writePendingTerm();
         }
         flushTermPage();
-        BitWriter root = new BitWriter();
+
         long totalLength = 0;
         for (char length : lengths) {
             totalLength += length;

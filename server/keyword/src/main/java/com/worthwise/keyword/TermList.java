@@ -165,10 +165,11 @@ sealed interface TermList {
         @Override
         public void markChunks(BitSet chunks) {
             PackedPostings postings = new PackedPostings();
+            BitReader reader = new BitReader();
             for (ListPage page : pages) {
                 if (page != null) {
                     postings.count = 0;
-                    page.readPostings(0, postings);
+                    page.readPostings(0, postings, reader);
                     for (int index = 0; index < postings.count; index++) {
                         chunks.set(PackedPostings.getOrdinal(postings.elements[index]));
                     }

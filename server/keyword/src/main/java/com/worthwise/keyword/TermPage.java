@@ -4,7 +4,6 @@ import com.worthwise.keyword.analysis.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,8 +178,7 @@ final class TermPage {
         // A restart point, the term count and the checksum provide the bytes that the reader needs after the last
         // group.
         int sizeBytes = (group + 1 < getGroupCount() ? getGroupOffset(group + 1) : restartsOffset) - start + Long.BYTES;
-        reader.bytes = ArrayUtil.growNoCopy(reader.bytes, sizeBytes);
-        page.get(start, reader.bytes, 0, sizeBytes);
+        page.get(start, reader.reserveBytes(sizeBytes), 0, sizeBytes);
         reader.bitOffset = 0;
         int groupSize = Math.min(GROUP_SIZE, termCount - group * GROUP_SIZE);
         groupHashes[0] = getFirstHash(group);
@@ -207,9 +205,9 @@ final class TermPage {
 
     /** Builds the term pages of one run, one at a time. A page must end before a term that would start 64 KiB into it. */
     static final class Builder {
-        private final BitWriter writer = new BitWriter();
+        private final BitWriter writer;
         /** The lists of the current group. */
-        private final BitWriter lists = new BitWriter();
+        private final BitWriter lists;
 
         private final LongArrayList restartPoints = new LongArrayList();
         private final long[] groupHashes = new long[GROUP_SIZE];
@@ -218,7 +216,9 @@ final class TermPage {
         private int termCount;
 
         /** {@code norms} is null for a compact run. */
-        Builder(int chunkCount, byte @Nullable [] norms) {
+        Builder(int chunkCount, byte @Nullable [] norms, RunBuffers buffers) {
+            writer = buffers.takeWriter();
+            lists = buffers.takeWriter();
             this.chunkCount = chunkCount;
             this.norms = norms;
         }

@@ -81,7 +81,7 @@ public final class TermRun {
             digests[ordinal] = lengths[ordinal];
         }
         RunCursor cursor = new RunCursor(
-                new MergeInput(this, IntStream.range(0, chunkCount).toArray(), input));
+                new MergeInput(this, IntStream.range(0, chunkCount).toArray(), input), new RunBuffers());
         for (PackedPostings batch = cursor.readBatch(); batch.count > 0; batch = cursor.readBatch()) {
             for (int index = 0; index < batch.count; index++) {
                 long posting = batch.elements[index];

@@ -14,24 +14,26 @@ public final class TermRunMerger {
 
     /** The new ordinals of all {@code inputs} together must be those from 0 to their count, each once. */
     public static RunSize mergeRuns(List<MergeInput> inputs, RunOutput output) {
-        return mergeRuns(inputs, List.of(), output);
+        return mergeRuns(inputs, List.of(), output, new RunBuffers());
     }
 
     /** Also applies {@code retitledChunks}, which have new ordinals and do not overlap. */
-    public static RunSize mergeRuns(List<MergeInput> inputs, List<TitleChange.Range> retitledChunks, RunOutput output) {
-        RunEncoder encoder = new RunEncoder(mergeLengths(inputs), output);
+    public static RunSize mergeRuns(
+            List<MergeInput> inputs, List<TitleChange.Range> retitledChunks, RunOutput output, RunBuffers buffers) {
+        buffers.startRun();
+        RunEncoder encoder = new RunEncoder(mergeLengths(inputs), output, buffers);
         // The smallest inputs are merged first, so the postings of the largest are copied only once.
         PriorityQueue<SizedStream> streams = new PriorityQueue<>(Comparator.comparingInt(SizedStream::chunkCount));
-        inputs.forEach(input ->
-                streams.add(new SizedStream(new RunCursor(input), input.run().getChunkCount())));
+        inputs.forEach(input -> streams.add(
+                new SizedStream(new RunCursor(input, buffers), input.run().getChunkCount())));
         while (streams.size() > 1) {
             SizedStream left = streams.remove();
             SizedStream right = streams.remove();
-            streams.add(
-                    new SizedStream(new MergedStream(left.stream, right.stream), left.chunkCount + right.chunkCount));
+            streams.add(new SizedStream(
+                    new MergedStream(left.stream, right.stream, buffers), left.chunkCount + right.chunkCount));
         }
         for (SizedStream merged : streams) {
-            PostingStream stream = new RetitledStream(merged.stream, retitledChunks);
+            PostingStream stream = new RetitledStream(merged.stream, retitledChunks, buffers);
             for (PackedPostings batch = stream.readBatch(); batch.count > 0; batch = stream.readBatch()) {
                 encoder.addPostings(batch.elements, batch.count);
             }

@@ -17,16 +17,22 @@ public final class TermRunWriter {
 
     private TermRunWriter() {}
 
-    /** The ordinal of a chunk is its index in {@code chunkTerms}. */
+    /** The ordinal of a chunk is its index in {@code chunkTerms}, whose buffers must have accessible arrays. */
     public static RunSize writeRun(List<ByteBuffer> chunkTerms, RunOutput output) {
+        return writeRun(chunkTerms, output, new RunBuffers());
+    }
+
+    /** The same with {@code buffers}, which later runs can reuse. */
+    public static RunSize writeRun(List<ByteBuffer> chunkTerms, RunOutput output, RunBuffers buffers) {
+        buffers.startRun();
         char[] lengths = new char[chunkTerms.size()];
         int postingCount = 0;
         for (int ordinal = 0; ordinal < lengths.length; ordinal++) {
             lengths[ordinal] = (char) ChunkTerms.getLength(chunkTerms.get(ordinal));
             postingCount += ChunkTerms.getTermCount(chunkTerms.get(ordinal));
         }
-        RunEncoder encoder = new RunEncoder(lengths, output);
-        encodePostings(chunkTerms, postingCount, encoder);
+        RunEncoder encoder = new RunEncoder(lengths, output, buffers);
+        encodePostings(chunkTerms, postingCount, encoder, buffers);
         return encoder.finishRun();
     }
 
@@ -38,26 +44,32 @@ public final class TermRunWriter {
     }
 
     /** A counting sort by the high bits of the hash leaves most buckets with one term, whose postings are already in order. */
-    private static void encodePostings(List<ByteBuffer> chunkTerms, int postingCount, RunEncoder encoder) {
+    private static void encodePostings(
+            List<ByteBuffer> chunkTerms, int postingCount, RunEncoder encoder, RunBuffers buffers) {
         int maxPassSize = Math.max(MAX_SORTED_POSTING_COUNT, postingCount / MAX_PASS_COUNT);
         int bucketBits = Bytes.countBits(Math.min(postingCount, maxPassSize) / 2);
         int bucketShift = ChunkTerms.HASH_BITS - bucketBits;
         // The size of each bucket, until its pass makes that the index of its next posting.
-        int[] buckets = new int[1 << bucketBits];
+        int bucketCount = 1 << bucketBits;
+        int[] buckets = buffers.takeBuckets(bucketCount);
         for (ByteBuffer terms : chunkTerms) {
-            for (int index = 0, count = ChunkTerms.getTermCount(terms); index < count; index++) {
-                buckets[(int) (ChunkTerms.getHash(ChunkTerms.getTerm(terms, index)) >>> bucketShift)]++;
+            byte[] bytes = ChunkTerms.getArray(terms);
+            for (int offset = ChunkTerms.getFirstOffset(terms), end = ChunkTerms.getEndOffset(terms);
+                    offset < end;
+                    offset += ChunkTerms.TERM_BYTES) {
+                buckets[(int) (ChunkTerms.readHash(bytes, offset) >>> bucketShift)]++;
             }
         }
-        long[] postings = new long[Math.min(postingCount, maxPassSize)];
-        for (int start = 0, end = 0; start < buckets.length; start = end) {
+        PackedPostings sorted = buffers.takeList();
+        sorted.reserveElements(Math.min(postingCount, maxPassSize));
+        for (int start = 0, end = 0; start < bucketCount; start = end) {
             int passSize = 0;
-            while (end < buckets.length && (passSize == 0 || passSize + buckets[end] <= maxPassSize)) {
+            while (end < bucketCount && (passSize == 0 || passSize + buckets[end] <= maxPassSize)) {
                 int bucketSize = buckets[end];
                 buckets[end++] = passSize;
                 passSize += bucketSize;
             }
-            postings = passSize > postings.length ? new long[passSize] : postings;
+            long[] postings = sorted.reserveElements(passSize);
             distributePostings(chunkTerms, bucketShift, start, end, buckets, postings);
             for (int index = 1; index < passSize; index++) {
                 if (postings[index] < postings[index - 1]) {
@@ -74,13 +86,15 @@ public final class TermRunWriter {
             List<ByteBuffer> chunkTerms, int bucketShift, int start, int end, int[] nextIndexes, long[] postings) {
         for (int ordinal = 0; ordinal < chunkTerms.size(); ordinal++) {
             ByteBuffer terms = chunkTerms.get(ordinal);
-            for (int index = 0, count = ChunkTerms.getTermCount(terms); index < count; index++) {
-                long term = ChunkTerms.getTerm(terms, index);
-                long hash = ChunkTerms.getHash(term);
+            byte[] bytes = ChunkTerms.getArray(terms);
+            for (int offset = ChunkTerms.getFirstOffset(terms), endOffset = ChunkTerms.getEndOffset(terms);
+                    offset < endOffset;
+                    offset += ChunkTerms.TERM_BYTES) {
+                long hash = ChunkTerms.readHash(bytes, offset);
                 int bucket = (int) (hash >>> bucketShift);
                 if (Integer.compareUnsigned(bucket - start, end - start) < 0) {
                     postings[nextIndexes[bucket]++] =
-                            PackedPostings.createPosting(hash, ordinal, ChunkTerms.getFrequency(term));
+                            PackedPostings.createPosting(hash, ordinal, ChunkTerms.readFrequency(bytes, offset));
                 }
             }
         }

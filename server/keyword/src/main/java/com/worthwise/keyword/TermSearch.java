@@ -223,7 +223,6 @@ public final class TermSearch {
         return postings;
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // ChunkSource.Buffered requires arrays.
     private void addBufferedChunks(List<ByteBuffer> chunkTerms, SourcePostings target) {
         // Each match is a term index above a posting.
         LongArrayList matches = new LongArrayList(chunkTerms.size());
@@ -233,9 +232,8 @@ public final class TermSearch {
             int length = ChunkTerms.getLength(terms);
             liveChunkCount++;
             liveLength += length;
-            byte[] bytes = terms.array();
-            for (int offset = terms.arrayOffset() + terms.position() + ChunkTerms.HEADER_BYTES,
-                            end = terms.arrayOffset() + terms.limit();
+            byte[] bytes = ChunkTerms.getArray(terms);
+            for (int offset = ChunkTerms.getFirstOffset(terms), end = ChunkTerms.getEndOffset(terms);
                     offset < end;
                     offset += ChunkTerms.TERM_BYTES) {
                 long hash = ChunkTerms.readHash(bytes, offset);

@@ -53,9 +53,9 @@ class TermRunTest {
                     .mapToObj(word -> "w" + word)
                     .collect(Collectors.joining(" "))
                     .getBytes(UTF_8);
-            terms = ByteBuffer.wrap(
-                    new KeywordDocument.Chunk(ByteString.EMPTY, KeywordDocument.analyzeTitle(new byte[0]), () -> text)
-                            .analyzeTerms());
+            terms = ByteBuffer.wrap(new KeywordDocument.Chunk(
+                            KeywordDocument.TITLE_HASH, KeywordDocument.analyzeTitle(new byte[0]), () -> text)
+                    .analyzeTerms());
         }
 
         int countWord(int word) {

@@ -199,7 +199,7 @@ final class FormatDescriptions {
                 byte[] text = "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語"
                         .getBytes(StandardCharsets.UTF_8);
                 yield new KeywordDocument.Chunk(
-                                ByteString.EMPTY,
+                                KeywordDocument.TITLE_HASH,
                                 KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8)),
                                 () -> text)
                         .analyzeTerms();

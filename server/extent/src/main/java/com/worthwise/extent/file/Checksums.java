@@ -15,15 +15,24 @@ public final class Checksums {
     private Checksums() {}
 
     public static void writeChecksum(byte[] bytes, int offset, int blockBytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, blockBytes - BYTES);
-        INTS.set(bytes, offset + blockBytes - BYTES, (int) checksum.getValue());
+        INTS.set(bytes, offset + blockBytes - BYTES, computeChecksum(bytes, offset, blockBytes - BYTES));
     }
 
     /** Checks the remaining bytes of {@code block}, and changes its position and limit. */
     public static boolean isIntact(ByteBuffer block) {
         int checksumIndex = block.limit() - BYTES;
         return block.getInt(checksumIndex) == computeChecksum(block.limit(checksumIndex));
+    }
+
+    /** Checks the block in the first {@code blockBytes} of {@code bytes}. */
+    public static boolean isIntact(byte[] bytes, int blockBytes) {
+        return (int) INTS.get(bytes, blockBytes - BYTES) == computeChecksum(bytes, 0, blockBytes - BYTES);
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset, int sizeBytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, sizeBytes);
+        return (int) checksum.getValue();
     }
 
     private static int computeChecksum(ByteBuffer bytes) {

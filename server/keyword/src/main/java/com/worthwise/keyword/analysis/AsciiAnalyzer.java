@@ -2,7 +2,9 @@ package com.worthwise.keyword.analysis;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
@@ -12,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the terms of {@link WordAnalyzer} for the most common forms of words, without its tokenizer, patterns and filters: ASCII
- * letters and digits, also in parts with single hyphens, underscores or points between them. For use by one thread.
+ * letters and digits, also in parts with single hyphens, underscores or points between them, their possessives, and decimals. For use by one thread.
  */
 final class AsciiAnalyzer {
     private static final int MAX_WORD_BYTES = 128;
+    private static final byte[][] POSSESSIVE_SUFFIXES = {
+        "'s".getBytes(StandardCharsets.UTF_8), "’s".getBytes(StandardCharsets.UTF_8)
+    };
     private static final ThreadLocal<AsciiAnalyzer> INSTANCES = ThreadLocal.withInitial(AsciiAnalyzer::new);
 
     private final SingleToken token = new SingleToken();
@@ -56,6 +61,51 @@ final class AsciiAnalyzer {
     /** Returns null if the word has another form. The arguments are those of a {@link WordAnalyzer}. */
     @Nullable
     List<byte[]> listTerms(byte[] text, int start, int end, boolean emitsPairs, CharArraySet stopWords) {
+        int pointIndex = findDecimalPoint(text, start, end);
+        if (pointIndex >= 0) {
+            return List.of(
+                    Arrays.copyOfRange(text, start, end),
+                    Arrays.copyOfRange(text, start, pointIndex),
+                    Arrays.copyOfRange(text, pointIndex + 1, end));
+        }
+        return listPartTerms(text, start, findPossessive(text, start, end), emitsPairs, stopWords);
+    }
+
+    /** Returns -1 unless the word is digits, a point and digits. */
+    private static int findDecimalPoint(byte[] text, int start, int end) {
+        int pointIndex = skipDigits(text, start, end);
+        return end - start <= MAX_WORD_BYTES
+                        && pointIndex > start
+                        && pointIndex + 1 < end
+                        && text[pointIndex] == '.'
+                        && skipDigits(text, pointIndex + 1, end) == end
+                ? pointIndex
+                : -1;
+    }
+
+    private static int skipDigits(byte[] text, int start, int end) {
+        int index = start;
+        while (index < end && isDigit(text[index])) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the index of the apostrophe of a possessive after a letter, or else {@code end}. */
+    private static int findPossessive(byte[] text, int start, int end) {
+        for (byte[] suffix : POSSESSIVE_SUFFIXES) {
+            int index = end - suffix.length;
+            if (index > start
+                    && Arrays.equals(text, index, end, suffix, 0, suffix.length)
+                    && isLetter(text[index - 1])) {
+                return index;
+            }
+        }
+        return end;
+    }
+
+    private @Nullable List<byte[]> listPartTerms(
+            byte[] text, int start, int end, boolean emitsPairs, CharArraySet stopWords) {
         if (end - start > MAX_WORD_BYTES) {
             return null;
         }

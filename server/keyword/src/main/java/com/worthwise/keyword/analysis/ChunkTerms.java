@@ -71,6 +71,20 @@ public final class ChunkTerms {
                 | Byte.toUnsignedInt(terms.get(offset));
     }
 
+    /** Returns the array to which {@link #getFirstOffset} and {@link #getEndOffset} refer. */
+    @SuppressWarnings("ByteBufferBackingArray") // Those offsets include that of the array.
+    public static byte[] getArray(ByteBuffer terms) {
+        return terms.array();
+    }
+
+    public static int getFirstOffset(ByteBuffer terms) {
+        return terms.arrayOffset() + terms.position() + HEADER_BYTES;
+    }
+
+    public static int getEndOffset(ByteBuffer terms) {
+        return terms.arrayOffset() + terms.limit();
+    }
+
     /** Returns the hash of the term that starts at {@code offset}. */
     public static long readHash(ByteBuffer bytes, int offset) {
         return Integer.toUnsignedLong(Bytes.getInt(bytes, offset + 1));

@@ -6,11 +6,11 @@ import com.worthwise.protocol.message.MetadataRow;
 import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.protocol.text.DocumentText;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -30,8 +30,16 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
     private static final Pattern PAGE_FILE_SUFFIX =
             Pattern.compile("( [0-9a-f]{32})?\\.(md|markdown|txt)$", Pattern.CASE_INSENSITIVE);
 
-    /** The unit of ranking. {@code hash} is empty for the title of a document without text. {@code titleTerms} is a result of {@link #analyzeTitle}. */
-    public record Chunk(ByteString hash, ByteBuffer titleTerms, Supplier<byte[]> textReader) {
+    /** Stands for the title of a document without text. */
+    public static final ChunkHash TITLE_HASH = new ChunkHash(0, 0);
+
+    /** The unit of ranking. {@code itemHash} is the chunk's hash or {@link #TITLE_HASH}. {@code titleTerms} is a result of {@link #analyzeTitle}. */
+    public record Chunk(ChunkHash itemHash, ByteBuffer titleTerms, Supplier<byte[]> textReader) {
+        /** Returns the hash as messages have it, which is empty for the title of a document without text. */
+        public ByteString hash() {
+            return encodeHash(itemHash);
+        }
+
         /** Returns the terms of the text and the title, in the format of {@link ChunkTerms}. */
         public byte[] analyzeTerms() {
             TermCounter counter = TermCounter.takeCounter();
@@ -41,24 +49,28 @@ public record KeywordDocument(ByteString key, long version, MetadataRow metadata
         }
     }
 
+    /** Returns {@link Chunk#hash} for {@code itemHash}. */
+    public static ByteString encodeHash(ChunkHash itemHash) {
+        return itemHash.equals(TITLE_HASH) ? ByteString.EMPTY : itemHash.toBytes();
+    }
+
     /** Returns the distinct chunks, in text order. */
     public List<Chunk> listChunks() {
         byte[] title = encodeTitle(metadata.getHeader().getTitle());
         ByteBuffer titleTerms = analyzeTitle(title);
         ChunkList chunkList = text.getChunks();
         if (chunkList.getChunkCount() == 0) {
-            return title.length == 0 ? List.of() : List.of(new Chunk(ByteString.EMPTY, titleTerms, () -> new byte[0]));
+            return title.length == 0 ? List.of() : List.of(new Chunk(TITLE_HASH, titleTerms, () -> new byte[0]));
         }
         ByteBuffer repeatedTerms =
                 title.length <= MAX_REPEATED_TITLE_BYTES ? titleTerms : analyzeTitle(truncateTitle(title));
-        Set<ChunkHash> hashes = new HashSet<>();
-        List<Chunk> chunks = new ArrayList<>();
+        Set<ChunkHash> hashes = new ObjectOpenHashSet<>(chunkList.getChunkCount());
+        List<Chunk> chunks = new ArrayList<>(chunkList.getChunkCount());
         for (int index = 0; index < chunkList.getChunkCount(); index++) {
             int chunkIndex = index;
             ChunkHash hash = chunkList.getHash(index);
             if (hashes.add(hash)) {
-                chunks.add(new Chunk(
-                        hash.toBytes(), index == 0 ? titleTerms : repeatedTerms, () -> text.readChunk(chunkIndex)));
+                chunks.add(new Chunk(hash, index == 0 ? titleTerms : repeatedTerms, () -> text.readChunk(chunkIndex)));
             }
         }
         return chunks;

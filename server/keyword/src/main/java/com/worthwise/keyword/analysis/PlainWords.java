@@ -21,7 +21,7 @@ final class PlainWords {
     /** A bit for each result of {@link #encodeEnding}. */
     private static final long[] STEMMED_ENDING_BITS = markStemmedEndings();
 
-    private static final StemCache STEMS = new StemCache();
+    static final StemCache STEMS = new StemCache();
 
     private PlainWords() {}
 
@@ -38,18 +38,14 @@ final class PlainWords {
         return head | LOWER_CASE_BIT;
     }
 
-    /** The word has {@code length} bytes, and ends before {@code end} of {@code text}. {@code head} and {@code tail} need no padding. */
-    static long hashWord(long head, long tail, int length, byte[] text, int end) {
+    /** Returns false only if the word is its own term. It has {@code length} bytes, and ends before {@code end} of {@code text}. */
+    static boolean mayChangeByStemming(int length, byte[] text, int end) {
         int ending = end < ENDING_LENGTH ? 0 : encodeEnding(text[end - 3], text[end - 2], text[end - 1]);
-        long wordHead = keepBytes(head, length);
-        long wordTail = keepBytes(tail, length - Long.BYTES);
         // The stemmer leaves words of one or two letters alone.
-        return (STEMMED_ENDING_BITS[ending >>> 6] >>> ending & (ENDING_LENGTH - 1 - length) >>> 31) != 0
-                ? STEMS.hashStem(wordHead, wordTail)
-                : ChunkTerms.hashShortTerm(wordHead, wordTail);
+        return (STEMMED_ENDING_BITS[ending >>> 6] >>> ending & (ENDING_LENGTH - 1 - length) >>> 31) != 0;
     }
 
-    private static long keepBytes(long bytes, int count) {
+    static long keepBytes(long bytes, int count) {
         // Two shifts avoid a branch for the distance 64.
         int halfBitCount = Math.min(Long.BYTES, Math.max(0, count)) * Byte.SIZE / 2;
         return bytes & ~(-1L << halfBitCount << halfBitCount);

@@ -3,7 +3,9 @@ package com.worthwise.keyword.analysis;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The distinct terms of a query. Immutable. */
 public final class QueryTerms {
@@ -27,11 +29,11 @@ public final class QueryTerms {
                 ? query
                 : ByteString.copyFromUtf8(String.join(" ", StopWordNames.findNames(query.toStringUtf8())));
         terms.addAll(TextAnalyzer.listTerms(keptStopWords.toByteArray(), WordAnalyzer.FOR_STOP_WORD_QUERIES));
-        return new QueryTerms(terms.stream()
-                .map(ByteString::copyFrom)
-                .distinct()
-                .limit(MAX_TERM_COUNT)
-                .toList());
+        Set<ByteString> distinctTerms = new ObjectLinkedOpenHashSet<>();
+        for (int index = 0; index < terms.size() && distinctTerms.size() < MAX_TERM_COUNT; index++) {
+            distinctTerms.add(UnsafeByteOperations.unsafeWrap(terms.get(index)));
+        }
+        return new QueryTerms(List.copyOf(distinctTerms));
     }
 
     public List<ByteString> getTerms() {

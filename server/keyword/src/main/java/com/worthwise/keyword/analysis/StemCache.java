@@ -26,7 +26,7 @@ final class StemCache {
 
     /** {@code head} is not 0, so no unused entry matches. */
     long hashStem(long head, long tail) {
-        int first = (int) (((head + tail * MULTIPLIER) * MULTIPLIER) >>> (Long.SIZE - SET_BITS)) * 2 * LONGS_PER_ENTRY;
+        int first = findSet(head, tail);
         int entry = entries[first] == head && entries[first + 1] == tail ? first : first + LONGS_PER_ENTRY;
         long state = (long) ELEMENTS.getAcquire(entries, entry + STATE_INDEX);
         boolean matches = entries[entry] == head && entries[entry + 1] == tail;
@@ -34,6 +34,24 @@ final class StemCache {
         return matches && (state & 1) == 0 && (long) ELEMENTS.getOpaque(entries, entry + STATE_INDEX) == state
                 ? state >>> SEQUENCE_BITS
                 : addEntry(first, head, tail);
+    }
+
+    /**
+     * Loads the sets of the first {@code longCount} of {@code words}, which are heads and tails. No load waits for another, so their cache
+     * misses overlap. The caller must store the result, or the compiler would omit the loads.
+     */
+    long prefetchSets(long[] words, int longCount) {
+        long sum = 0;
+        for (int index = 0; index < longCount; index += 2) {
+            int first = findSet(words[index], words[index + 1]);
+            // An array is not aligned to cache lines.
+            sum += entries[first] + entries[first + LONGS_PER_ENTRY + STATE_INDEX];
+        }
+        return sum;
+    }
+
+    private static int findSet(long head, long tail) {
+        return (int) (((head + tail * MULTIPLIER) * MULTIPLIER) >>> (Long.SIZE - SET_BITS)) * 2 * LONGS_PER_ENTRY;
     }
 
     /** Returns the term hash. It stores nothing if another thread is writing the entry. */

@@ -34,6 +34,9 @@ final class StopWordNames extends TokenFilter {
     /** Returns the stop words of {@code query} whose letter case shows that they are acronyms or names. */
     static List<String> findNames(String query) {
         String text = Normalizer.normalize(query, Normalizer.Form.NFKC);
+        if (!mayHaveName(text)) {
+            return List.of();
+        }
         List<String> words =
                 WORD.matcher(text).results().map(word -> word.group()).toList();
         boolean hasLowerCase = text.chars().anyMatch(Character::isLowerCase);
@@ -61,6 +64,20 @@ final class StopWordNames extends TokenFilter {
     public void reset() throws IOException {
         super.reset();
         pendingAcronym = null;
+    }
+
+    /** Returns false only if no word of {@code text} is a name. It spares most queries the pattern. */
+    private static boolean mayHaveName(String text) {
+        for (int start = 0, end; start < text.length(); start = end + 1) {
+            end = start;
+            while (end < text.length() && text.charAt(end) < 0x80 && Character.isLetter(text.charAt(end))) {
+                end++;
+            }
+            if (end > start && text.charAt(start) <= 'Z' && isName(text.substring(start, end), false, true, true)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isName(String word, boolean first, boolean last, boolean queryHasLowerCase) {

@@ -6,9 +6,10 @@ import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 
 /** Counts the term hashes of one chunk, and encodes them as {@link ChunkTerms}. For use by one thread. */
-final class TermCounter {
+final class TermCounter implements TextAnalyzer.HashVisitor {
     private static final int INITIAL_CAPACITY = 128;
     private static final int MAX_RETAINED_CAPACITY = 256;
+    private static final int BATCH_SIZE = 128;
     private static final ThreadLocal<TermCounter> INSTANCES = ThreadLocal.withInitial(TermCounter::new);
     /** A sparse table has few collisions, each of which is a mispredicted branch. */
     private static final int SLOTS_PER_TERM = 8;
@@ -18,6 +19,15 @@ final class TermCounter {
     /** An open-addressing table of indexes of {@link #terms}. */
     private char[] slots = new char[INITIAL_CAPACITY * SLOTS_PER_TERM];
 
+    // The occurrences that are not counted yet, and the indexes, heads and tails of those that wait for the StemCache.
+    private final long[] pendingHashes = new long[BATCH_SIZE];
+    private final byte[] stemmedIndexes = new byte[BATCH_SIZE];
+
+    /** The last element takes the result of the prefetch. */
+    private final long[] stemmedWords = new long[2 * BATCH_SIZE + 1];
+
+    private int pendingCount;
+    private int stemmedCount;
     private int termCount;
     private int length;
 
@@ -33,17 +43,47 @@ final class TermCounter {
         Arrays.fill(counter.slots, (char) 0);
         counter.termCount = 0;
         counter.length = 0;
+        counter.pendingCount = 0;
+        counter.stemmedCount = 0;
         return counter;
     }
 
     /** Counts the terms of a chunk's {@code text}. It must precede {@link #addTerms}. */
     void addText(byte[] text) {
-        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
-            length++;
-            int index = findOrAddTerm(hash);
+        TextAnalyzer.visitHashes(text, this);
+        addPendingWords();
+    }
+
+    @Override
+    public boolean visitHash(long hash, byte[] text, int start, int end) {
+        pendingHashes[pendingCount++] = hash;
+        if (pendingCount == BATCH_SIZE) {
+            addPendingWords();
+        }
+        return true;
+    }
+
+    @Override
+    public boolean visitStemmedWord(long head, long tail, byte[] text, int start, int end) {
+        stemmedWords[2 * stemmedCount] = head;
+        stemmedWords[2 * stemmedCount + 1] = tail;
+        stemmedIndexes[stemmedCount++] = (byte) pendingCount;
+        return visitHash(0, text, start, end);
+    }
+
+    private void addPendingWords() {
+        stemmedWords[2 * BATCH_SIZE] = PlainWords.STEMS.prefetchSets(stemmedWords, 2 * stemmedCount);
+        for (int index = 0; index < stemmedCount; index++) {
+            pendingHashes[stemmedIndexes[index]] =
+                    PlainWords.STEMS.hashStem(stemmedWords[2 * index], stemmedWords[2 * index + 1]);
+        }
+        for (int position = 0; position < pendingCount; position++) {
+            int index = findOrAddTerm(pendingHashes[position]);
             terms[index] += ChunkTerms.getFrequency(terms[index]) < ChunkTerms.MAX_TEXT_FREQUENCY ? 1 : 0;
-            return true;
-        });
+        }
+        length += pendingCount;
+        pendingCount = 0;
+        stemmedCount = 0;
     }
 
     /** Counts each occurrence of a term in {@code title} as {@code weight} occurrences, which do not add to the length. */

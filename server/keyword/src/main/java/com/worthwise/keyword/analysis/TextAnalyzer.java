@@ -3,6 +3,7 @@ package com.worthwise.keyword.analysis;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.text.EncodedData;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,11 @@ final class TextAnalyzer {
     interface HashVisitor {
         /** The term is one of the word from {@code start} to {@code end} of {@code text}. Returns false to omit the remaining terms. */
         boolean visitHash(long hash, byte[] text, int start, int end);
+
+        /** The same for the term of one of the {@link PlainWords} that needs the stemmer. */
+        default boolean visitStemmedWord(long head, long tail, byte[] text, int start, int end) {
+            return visitHash(PlainWords.STEMS.hashStem(head, tail), text, start, end);
+        }
     }
 
     private TextAnalyzer() {}
@@ -28,6 +34,7 @@ final class TextAnalyzer {
     /** Visits the hash of every occurrence of a term in the text or title of a document. Returns false if {@code visitor} did. Encoded data has no terms. */
     static boolean visitHashes(byte[] fullText, HashVisitor visitor) {
         byte[] text = removeEncodedData(fullText);
+        LongArrayList wordHashes = new LongArrayList();
         for (int position = findWordStart(text, 0); position < text.length; position = findWordStart(text, position)) {
             long head = PlainWords.lowerFirstByte(Bytes.loadPadded(text, position));
             long tail = Bytes.loadPadded(text, position + Long.BYTES);
@@ -35,13 +42,18 @@ final class TextAnalyzer {
             int start = findLeadingPoint(text, position);
             int end = position + length;
             if (start == position && endsWord(text, end)) {
-                if (!visitor.visitHash(PlainWords.hashWord(head, tail, length, text, end), text, start, end)) {
+                long wordHead = PlainWords.keepBytes(head, length);
+                long wordTail = PlainWords.keepBytes(tail, length - Long.BYTES);
+                if (!(PlainWords.mayChangeByStemming(length, text, end)
+                        ? visitor.visitStemmedWord(wordHead, wordTail, text, start, end)
+                        : visitor.visitHash(ChunkTerms.hashShortTerm(wordHead, wordTail), text, start, end))) {
                     return false;
                 }
             } else {
                 end = findWordEnd(text, position);
-                for (long hash : CACHE.listHashes(text, start, end)) {
-                    if (!visitor.visitHash(hash, text, start, end)) {
+                CACHE.listHashes(text, start, end, wordHashes);
+                for (int index = 0; index < wordHashes.size(); index++) {
+                    if (!visitor.visitHash(wordHashes.getLong(index), text, start, end)) {
                         return false;
                     }
                 }

@@ -11,6 +11,8 @@ import com.worthwise.protocol.text.Chunker;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.protocol.text.PageText;
 import com.worthwise.simulator.KnownFailure;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -327,7 +329,7 @@ class AnalysisTest {
     /** The words consist of Han or of squared katakana. */
     @ParameterizedTest
     @ValueSource(ints = {0x4E00, 0x3310})
-    void cacheRetainsABoundedNumberOfTerms(int firstCodePoint) {
+    void cacheReturnsAllTermsOfWordsThatExceedItsEntries(int firstCodePoint) {
         List<byte[]> words = IntStream.range(0, 16_384)
                 .mapToObj(number -> new String(
                                 IntStream.range(0, 5)
@@ -338,8 +340,61 @@ class AnalysisTest {
                         .getBytes(UTF_8))
                 .toList();
         WordCache cache = new WordCache();
-        words.forEach(word -> cache.listHashes(word, 0, word.length));
-        assertThat(cache.countObjectBytes()).isLessThanOrEqualTo(words.size() * (15 + 9L * Long.BYTES));
+        LongArrayList hashes = new LongArrayList();
+        // The second lookup of a word finds the entry of the first, if it fits.
+        for (byte[] word : words) {
+            for (int count = 0; count < 2; count++) {
+                cache.listHashes(word, 0, word.length, hashes);
+                assertThat(hashes.toLongArray()).isEqualTo(computeHashes(word));
+            }
+        }
+    }
+
+    @Test
+    void cacheEqualsTheAnalyzerWhileThreadsReplaceItsEntries() {
+        WordCache cache = new WordCache();
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> words = Stream.generate(() -> random.ints(random.nextInt(1, 11), 0, 1000)
+                        .mapToObj(part -> "p" + part)
+                        .collect(Collectors.joining("_"))
+                        .getBytes(UTF_8))
+                .limit(60_000)
+                .toList();
+        List<long[]> expected = words.stream().map(AnalysisTest::computeHashes).toList();
+        IntStream.range(0, 4).parallel().forEach(seed -> {
+            LongArrayList hashes = new LongArrayList();
+            assertThat(new SplittableRandom(seed).ints(200_000, 0, words.size()).filter(index -> {
+                        cache.listHashes(words.get(index), 0, words.get(index).length, hashes);
+                        return !Arrays.equals(hashes.toLongArray(), expected.get(index));
+                    }))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void possessivesAndDecimalsHaveTheTermsOfTheFilters() {
+        List<String> parts = List.of(
+                "a", "s", "it", "IT", "Plan", "userName", "0", "15", "007", ".", "-", "_", "'", "'s", "’s", "'S");
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 30_000; count++) {
+            String word = parts.get(random.nextInt(9))
+                    + random.ints(random.nextInt(4), 0, parts.size())
+                            .mapToObj(parts::get)
+                            .collect(Collectors.joining())
+                    + parts.get(random.nextInt(parts.size()));
+            byte[] bytes = word.getBytes(UTF_8);
+            for (WordAnalyzer analyzer : List.of(WordAnalyzer.FOR_DOCUMENTS, WordAnalyzer.FOR_QUERIES)) {
+                assertThat(analyzer.listTerms(bytes, 0, bytes.length).toArray())
+                        .as(word)
+                        .isEqualTo(analyzer.runFilters(word).toArray());
+            }
+        }
+    }
+
+    private static long[] computeHashes(byte[] word) {
+        return WordAnalyzer.FOR_DOCUMENTS.listTerms(word, 0, word.length).stream()
+                .mapToLong(ChunkTerms::hashTerm)
+                .toArray();
     }
 
     private static long countMatchedTerms(String query, String text) {

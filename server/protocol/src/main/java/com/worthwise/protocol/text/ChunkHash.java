@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first 16 bytes of the SHA-256 of a chunk's UTF-8 text. It must be cryptographic, because a delta takes the text of
@@ -31,6 +32,17 @@ public record ChunkHash(long high, long low) {
     /** Returns the bits that, with {@code Keys.getDocumentHash}, make the handle of a chunk. */
     public int getTag() {
         return (int) (high >>> Integer.SIZE);
+    }
+
+    /** The generated methods call method handles, which are slow unless they are inlined. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ChunkHash hash && high == hash.high && low == hash.low;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(high) + Long.hashCode(low);
     }
 
     public ByteString toBytes() {

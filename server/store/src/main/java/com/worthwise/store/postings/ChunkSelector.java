@@ -5,8 +5,10 @@ import com.worthwise.extent.AccessFilter;
 import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.SectionReader;
+import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
+import com.worthwise.protocol.text.ChunkHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -95,7 +97,8 @@ final class ChunkSelector {
         return Candidate.newBuilder()
                 .setDocumentKey(resolvedKey)
                 .setVersion(header.getVersion())
-                .setChunkHash(PostingsItems.toChunkHash(page.getHashHigh(itemIndex), page.getHashLow(itemIndex)));
+                .setChunkHash(KeywordDocument.encodeHash(
+                        new ChunkHash(page.getHashHigh(itemIndex), page.getHashLow(itemIndex))));
     }
 
     /** Returns the ordinals of the selected chunks of {@code source}, and possibly others. It omits some if {@code mustStop} becomes true. */

@@ -17,7 +17,8 @@ abstract class PageReader implements ExtentFormat.ItemReader {
     private int extentIndex;
     private @Nullable PageExtent page;
     private @Nullable RunLocation run;
-    private @Nullable ByteBuffer hashes;
+    private ByteBuffer hashes = ByteBuffer.allocate(0);
+    private boolean loaded;
 
     PageReader(Segment segment) {
         this.segment = segment;
@@ -32,34 +33,39 @@ abstract class PageReader implements ExtentFormat.ItemReader {
     public final void enterExtent(int index, ExtentEntry extent) {
         extentIndex = index;
         page = new PageExtent(extent);
-        hashes = null;
+        loaded = false;
     }
 
     @Override
     public List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
         PageExtent current = Objects.requireNonNull(page);
-        ByteBuffer loadedHashes = hashes == null ? loadPage(current, blocks) : hashes;
+        if (!loaded) {
+            loadPage(current, blocks);
+        }
         int endIndex = documents.getFirstItemIndex(documentIndex + 1);
         List<byte[]> items = new ArrayList<>(endIndex - documents.getFirstItemIndex(documentIndex));
         for (int index = documents.getFirstItemIndex(documentIndex); index < endIndex; index++) {
             items.add(PostingsItems.createStoredItem(
-                    PageExtent.getHashHigh(documents, loadedHashes, 0, index),
-                    PageExtent.getHashLow(loadedHashes, 0, index),
+                    PageExtent.getHashHigh(documents, hashes, 0, index),
+                    PageExtent.getHashLow(hashes, 0, index),
                     getPayload(current.getFirstOrdinal() + index),
                     documents.getVersion(documentIndex)));
         }
         return items;
     }
 
-    private ByteBuffer loadPage(PageExtent current, BlockWindow blocks) {
-        byte[] bytes = new byte[current.getHashesBytes()];
-        hashes = ByteBuffer.wrap(bytes.length == 0 ? bytes : blocks.readBlock(current.getHashesOffset(), bytes));
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here.
+    private void loadPage(PageExtent current, BlockWindow blocks) {
+        hashes = current.getHashesBytes() > hashes.capacity() ? ByteBuffer.allocate(current.getHashesBytes()) : hashes;
+        if (current.getHashesBytes() > 0) {
+            blocks.readBlock(current.getHashesOffset(), hashes.array(), current.getHashesBytes());
+        }
+        loaded = true;
         if (run == null || run.startIndex != extentIndex - current.getPageIndex()) {
             run = RunLocation.findRun(segment, extentIndex);
         }
         if (run.getChunkCount() > 0) {
             enterPage(run, current, blocks);
         }
-        return hashes;
     }
 }

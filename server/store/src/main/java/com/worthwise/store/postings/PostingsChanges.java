@@ -59,7 +59,7 @@ public final class PostingsChanges implements BatchRouter {
         List<ChunkHash> inheritedHashes = new ArrayList<>(chunks.size());
         List<byte[]> items = new ArrayList<>();
         for (KeywordDocument.Chunk chunk : chunks) {
-            ChunkHash hash = PostingsItems.toItemHash(chunk.hash());
+            ChunkHash hash = chunk.itemHash();
             boolean indexed = isIndexed.test(chunk);
             byte[] item = indexed && retitling != null ? retitling.bufferedItems.apply(hash) : null;
             if (!indexed) {

@@ -10,6 +10,7 @@ import com.worthwise.extent.ExtentFormat;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.file.Checksums;
 import com.worthwise.keyword.MergeInput;
+import com.worthwise.keyword.RunBuffers;
 import com.worthwise.keyword.RunOutput;
 import com.worthwise.keyword.RunSize;
 import com.worthwise.keyword.TermRunMerger;
@@ -44,6 +45,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
     private final TitleChanges titleChanges = new TitleChanges();
 
     private final List<ByteBuffer> referencedTerms = new ArrayList<>();
+    private final RunBuffers runBuffers = new RunBuffers();
     private int lastInputId;
     private long preloadedBytes;
 
@@ -208,7 +210,8 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
     /** A part comes from either a buffer or segments, so all its items are of one kind. */
     private RunSize writeRun(ExtentFormat.BlockSink sink) {
         PieceWriter output = new PieceWriter(sink);
-        RunSize size = usedInputs.isEmpty() ? TermRunWriter.writeRun(bufferedTerms, output) : mergeInputs(output);
+        RunSize size =
+                usedInputs.isEmpty() ? TermRunWriter.writeRun(bufferedTerms, output, runBuffers) : mergeInputs(output);
         output.writeChecksums();
         return size;
     }
@@ -227,7 +230,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
             }
             inputs.add(new MergeInput(run.run(), input.newOrdinals, run.input()));
         }
-        return TermRunMerger.mergeRuns(inputs, retitledChunks, output);
+        return TermRunMerger.mergeRuns(inputs, retitledChunks, output, runBuffers);
     }
 
     /** The cursor is one entry ahead of this encoder, so the current input of each reader is still needed. */

@@ -1,7 +1,5 @@
 package com.worthwise.store.postings;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.extent.KeyBytes;
 import com.worthwise.protocol.text.ChunkHash;
@@ -17,23 +15,10 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class PostingsItems {
-    /** Stands for the title of a document without text, whose hash is empty elsewhere. */
-    private static final ChunkHash TITLE_HASH = new ChunkHash(0, 0);
 
     private static final int PAYLOAD_OFFSET = ChunkHash.BYTES + 1;
 
     private PostingsItems() {}
-
-    static ChunkHash toItemHash(ByteString chunkHash) {
-        return chunkHash.isEmpty() ? TITLE_HASH : ChunkHash.fromBytes(chunkHash);
-    }
-
-    static ByteString toChunkHash(long high, long low) {
-        if (high == TITLE_HASH.high() && low == TITLE_HASH.low()) {
-            return ByteString.EMPTY;
-        }
-        return UnsafeByteOperations.unsafeWrap(allocateBytes(high, low, ChunkHash.BYTES));
-    }
 
     static byte[] createBufferedItem(ChunkHash hash, byte[] terms) {
         byte[] item = allocateBytes(hash.high(), hash.low(), PAYLOAD_OFFSET + terms.length);

@@ -44,9 +44,7 @@ public final class PostingsSnapshot implements Database.Snapshot {
         }
         Map<ChunkHash, Long> expectedDigests = new HashMap<>();
         for (KeywordDocument.Chunk chunk : document.listChunks()) {
-            expectedDigests.put(
-                    PostingsItems.toItemHash(chunk.hash()),
-                    ChunkTerms.computeDigest(ByteBuffer.wrap(chunk.analyzeTerms())));
+            expectedDigests.put(chunk.itemHash(), ChunkTerms.computeDigest(ByteBuffer.wrap(chunk.analyzeTerms())));
         }
         entries = entries == null ? layers.openCursor() : entries;
         byte[] key = document.key().toByteArray();

@@ -72,6 +72,10 @@ final class RunLocation implements BlockLayout {
     }
 
     static RunLocation findRun(Segment segment, int extentIndex) {
+        // Only the last page of a run has four sizes.
+        if (segment.directory.hasFourSizes(extentIndex)) {
+            return new RunLocation(segment, extentIndex);
+        }
         Segment.ExtentRange range = segment.findWorkspace(
                 segment.directory.getWorkspaceKey(extentIndex).toByteArray());
         RunLocation run = new RunLocation(segment, range.endIndex() - 1);

@@ -20,17 +20,25 @@ record SequentialRun(TermRun run, RunInput input, @Nullable ByteBuffer wholeByte
             TermRun run = TermRun.openWholeRun(bytes, page.getRootBytes());
             return new SequentialRun(run, run::readRange, bytes);
         }
-        RunInput input = (offset, sizeBytes) -> {
-            ByteBuffer bytes = ByteBuffer.wrap(window.readBytes(page.getRunOffset() + offset, new byte[sizeBytes]));
-            if (!TermRun.isIntact(bytes)) {
-                throw page.file()
-                        .createCorruption("the checksum of a term run does not match", page.getRunOffset() + offset);
+        RunInput input = new RunInput() {
+            private byte[] pageBytes = {};
+
+            @Override
+            public ByteBuffer readRange(long offset, int sizeBytes) {
+                pageBytes = sizeBytes > pageBytes.length ? new byte[2 * sizeBytes] : pageBytes;
+                ByteBuffer bytes = ByteBuffer.wrap(
+                        window.readBytes(page.getRunOffset() + offset, pageBytes, sizeBytes), 0, sizeBytes);
+                if (!TermRun.isIntact(bytes)) {
+                    throw page.file()
+                            .createCorruption(
+                                    "the checksum of a term run does not match", page.getRunOffset() + offset);
+                }
+                return bytes;
             }
-            return bytes;
         };
+        // The next read overwrites the result.
+        ByteBuffer root = input.readRange(page.getRunBytes() - page.getRootBytes(), page.getRootBytes());
         return new SequentialRun(
-                TermRun.openRun(input.readRange(page.getRunBytes() - page.getRootBytes(), page.getRootBytes())),
-                input,
-                null);
+                TermRun.openRun(ByteBuffer.allocate(root.remaining()).put(root).flip()), input, null);
     }
 }

@@ -21,6 +21,7 @@ import com.worthwise.store.postings.PostingsChanges;
 import com.worthwise.store.postings.PostingsCoverage;
 import com.worthwise.store.postings.PostingsDatabase;
 import io.micrometer.core.instrument.Counter;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -154,8 +156,7 @@ final class DocumentIndexer {
                 return false;
             }
         }
-        Predicate<KeywordDocument.Chunk> isIndexed =
-                chunk -> !chunk.hash().isEmpty() && indexedHashes.contains(ChunkHash.fromBytes(chunk.hash()));
+        Predicate<KeywordDocument.Chunk> isIndexed = chunk -> indexedHashes.contains(chunk.itemHash());
         int endedCount = change.getPreviousChunkCount() - keptCount;
         indexedChunks.increment(
                 titleChange == null || titleChange.isEmpty()
@@ -189,12 +190,12 @@ final class DocumentIndexer {
         TextLayout previous = TextStore.getPreviousLayout(change);
         Change next = change.change();
         if (previous.textVersion() == next.getTextVersion()) {
-            return chunkList.collectHashes();
+            return collectHashes(chunkList, _ -> true);
         }
         ChunkList previousChunks = new ChunkList(
                 change.previous() == null ? ByteString.EMPTY : change.previous().getChunkList());
         if (previousChunks.getChunkCount() > 0) {
-            Set<ChunkHash> hashes = previousChunks.collectHashes();
+            Set<ChunkHash> hashes = collectHashes(previousChunks, _ -> true);
             if (!equalTitles && !previousChunks.getHash(0).equals(chunkList.getHash(0))) {
                 hashes.remove(previousChunks.getHash(0));
                 hashes.remove(chunkList.getHash(0));
@@ -208,7 +209,18 @@ final class DocumentIndexer {
         }
         // A delta uses only chunks of its base that every earlier text on that base has.
         int[] baseOffsets = TextDeltas.decodeBaseOffsets(next.getDelta());
-        return chunkList.selectChunks(index -> baseOffsets[index] >= 0).collectHashes();
+        return collectHashes(chunkList, index -> baseOffsets[index] >= 0);
+    }
+
+    /** Returns the hashes of the chunks whose index {@code selected} accepts, in a set without order and without an object for each entry. */
+    private static Set<ChunkHash> collectHashes(ChunkList chunks, IntPredicate selected) {
+        Set<ChunkHash> hashes = new ObjectOpenHashSet<>(chunks.getChunkCount());
+        for (int index = 0; index < chunks.getChunkCount(); index++) {
+            if (selected.test(index)) {
+                hashes.add(chunks.getHash(index));
+            }
+        }
+        return hashes;
     }
 
     /** Returns null if it is not known. */

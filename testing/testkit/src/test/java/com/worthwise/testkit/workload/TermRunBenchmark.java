@@ -286,7 +286,7 @@ final class TermRunBenchmark {
         for (int index = 0; index < list.getChunkCount(); index++) {
             int start = list.getStartByte(index);
             byte[] chunkText = Arrays.copyOfRange(text, start, start + list.getLengthBytes(index));
-            chunks.add(new KeywordDocument.Chunk(ByteString.EMPTY, titleTerms, () -> chunkText));
+            chunks.add(new KeywordDocument.Chunk(KeywordDocument.TITLE_HASH, titleTerms, () -> chunkText));
         }
     }
 
