@@ -1,5 +1,6 @@
 package com.worthwise.gateway;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.RequestTrace;
@@ -48,7 +49,11 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
                         ApiException error = ApiException.fromFailure(failure);
                         result.setErrorCode(error.getCode().name()).setErrorDetail(String.valueOf(error.getMessage()));
                     } else if (response.getBodyLength() <= message.getMaxResponseBytes()) {
-                        result.setCompressedBody(PageText.compressText(response.body()));
+                        if (message.getPrefersPlainBody()) {
+                            result.setPlainBody(UnsafeByteOperations.unsafeWrap(response.body()));
+                        } else {
+                            result.setCompressedBody(PageText.compressText(response.body()));
+                        }
                     }
                     return result.build();
                 });

@@ -141,6 +141,15 @@ final class SearchForwarder {
         return joinAddresses.contains(replica.getAddress()) && (recheckMillis == null || nowMillis >= recheckMillis);
     }
 
+    /** Compression pays only between failure domains, where traffic is billed. */
+    private boolean prefersPlainBody(String address) {
+        return context.router().isNearby(address)
+                && context.environment()
+                        .getDisk()
+                        .getClusterVersion()
+                        .isActive(GatewayMethods.PLAIN_BODY_CLUSTER_VERSION);
+    }
+
     /** The attempts of one search. The lock is never held while calling out. */
     private final class Search {
         private final PartitionRoute route;
@@ -229,6 +238,7 @@ final class SearchForwarder {
                                     .setWorkspaceId(request.getPathParameter("workspace_id"))
                                     .setBody(UnsafeByteOperations.unsafeWrap(request.getBody()))
                                     .setMaxResponseBytes(maxResponseBytes)
+                                    .setPrefersPlainBody(prefersPlainBody(address))
                                     .setRequestId(request.getTrace().requestId())
                                     .setTraceparent(request.getTrace().traceparent())
                                     .setTimeoutMillis((int) remainingMillis)
@@ -262,6 +272,9 @@ final class SearchForwarder {
             }
             if (!response.getErrorCode().isEmpty()) {
                 throw new ApiException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorDetail());
+            }
+            if (!response.getPlainBody().isEmpty()) {
+                return HttpResponse.ofJson(200, response.getPlainBody().toByteArray());
             }
             if (response.getCompressedBody().isEmpty()) {
                 synchronized (this) {

@@ -7,7 +7,7 @@
  *
  * <p>{@link SearchForwarder} sends a search to a node that has the workspace's vector shard together with its text or
  * metadata, as the controller's placement groups arrange. That node admits the search, reads its own replicas, and
- * compresses the response.
+ * compresses the response if the sender is in another failure domain.
  *
  * <p>A search is not forwarded if the workspace spans vector shards, or if those nodes lack the gateway role. Nor is
  * one with {@code exact}, {@code min_version}, {@code explain_document_id}, a {@code top_k} above 100 or a body above

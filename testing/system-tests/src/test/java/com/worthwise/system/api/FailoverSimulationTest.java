@@ -8,12 +8,17 @@ import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.CheckVersionsResponse;
 import com.worthwise.protocol.message.GetPartitionRequest;
+import com.worthwise.protocol.message.RunSearchResponse;
 import com.worthwise.simulator.SimulatedNetwork.Message;
+import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -244,6 +249,27 @@ class FailoverSimulationTest {
                             .listHitValues("title"))
                     .containsExactly(title);
         }
+    }
+
+    @Test
+    void forwardedResponseIsCompressedOnlyBetweenZones() {
+        SimulatedCluster cluster = new SimulatedCluster(1, "all=6", Map.of("log.initial_partition_count", "12"), 3);
+        loadWorkspaces(new SimulatedApi(1, cluster, "node-1"));
+        Map<Boolean, Set<String>> sendersByCompression = new HashMap<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof RunSearchResponse response) {
+                sendersByCompression
+                        .computeIfAbsent(response.getPlainBody().isEmpty(), _ -> new HashSet<>())
+                        .add(message.sender());
+            }
+            deliver.accept(message.payload());
+        });
+
+        measureLatencies(1);
+
+        String sameZoneAddress = SimulatedCluster.getAddress("node-4");
+        assertThat(sendersByCompression.get(false)).containsExactly(sameZoneAddress);
+        assertThat(sendersByCompression.get(true)).isNotEmpty().doesNotContain(sameZoneAddress);
     }
 
     /** Starts nodes that have every role, so that searches are forwarded. */
