@@ -3,6 +3,7 @@ package com.worthwise.embedder;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.protocol.text.EncodedData;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +26,15 @@ public final class DataSkippingEmbedder extends ForwardingEmbedder {
 
     @Override
     public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
-        List<ByteString> remainders =
-                texts.stream().map(EncodedData::removeData).toList();
-        List<ByteString> inputs =
-                remainders.stream().filter(text -> !text.isEmpty()).toList();
+        List<ByteString> remainders = new ArrayList<>(texts.size());
+        List<ByteString> inputs = new ArrayList<>(texts.size());
+        for (ByteString text : texts) {
+            ByteString remainder = EncodedData.removeData(text);
+            remainders.add(remainder);
+            if (!remainder.isEmpty()) {
+                inputs.add(remainder);
+            }
+        }
         CompletableFuture<List<float[]>> result = inputs.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : super.embedTexts(inputs, traceHeaders);

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and validates the body of a successful embeddings response, with base64 or numeric vectors. */
@@ -22,7 +21,6 @@ final class EmbeddingResponseDecoder {
 
     // The name of the model appears in logs, errors and the status.
     private static final int MAX_MODEL_LENGTH = 200;
-    private static final Pattern UNPRINTABLE = Pattern.compile("\\P{Print}");
 
     private final Base64Vectors body;
     private final JsonParser parser;
@@ -30,6 +28,7 @@ final class EmbeddingResponseDecoder {
     private final int inputCount;
     private final List<Item> items = new ArrayList<>();
     private String model = "";
+    private boolean hasIndexes;
 
     @SuppressWarnings("ArrayRecordComponent") // Items are never compared.
     private record Item(@Nullable Integer index, float[] vector) {}
@@ -62,10 +61,7 @@ final class EmbeddingResponseDecoder {
                     readItem();
                 }
             } else if (field.equals("model") && parser.currentToken() == JsonToken.VALUE_STRING) {
-                String name = parser.getText();
-                model = UNPRINTABLE
-                        .matcher(name.substring(0, Math.min(name.length(), MAX_MODEL_LENGTH)))
-                        .replaceAll("?");
+                model = readModelName();
             } else {
                 parser.skipChildren();
             }
@@ -76,9 +72,18 @@ final class EmbeddingResponseDecoder {
         return new EmbeddingResponse(model, orderVectors());
     }
 
+    private String readModelName() throws IOException {
+        String name = parser.getText();
+        char[] printable = new char[Math.min(name.length(), MAX_MODEL_LENGTH)];
+        for (int index = 0; index < printable.length; index++) {
+            char character = name.charAt(index);
+            printable[index] = character >= ' ' && character <= '~' ? character : '?';
+        }
+        return new String(printable);
+    }
+
     /** Without any index, the items are in input order. Beside others, an absent index is 0, which some servers omit. */
     private List<float[]> orderVectors() {
-        boolean hasIndexes = items.stream().anyMatch(item -> item.index != null);
         float[][] vectors = new float[inputCount][];
         for (int position = 0; position < inputCount; position++) {
             Item item = items.get(position);
@@ -101,6 +106,7 @@ final class EmbeddingResponseDecoder {
             JsonToken token = parser.nextToken();
             if (field.equals("index") && token != JsonToken.VALUE_NULL) {
                 index = parser.getIntValue();
+                hasIndexes = true;
             } else if (field.equals("embedding") && token == JsonToken.VALUE_STRING) {
                 vector = readBase64Vector();
             } else if (field.equals("embedding") && token == JsonToken.START_ARRAY) {

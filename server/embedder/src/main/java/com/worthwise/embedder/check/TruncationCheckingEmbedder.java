@@ -24,15 +24,15 @@ public final class TruncationCheckingEmbedder extends ForwardingEmbedder {
 
     @Override
     public CompletableFuture<List<float[]>> embedTexts(List<ByteString> texts, Map<String, String> traceHeaders) {
-        if (texts.stream().anyMatch(this::exceedsInputLimit)) {
+        if (hasLongText(texts)) {
             return createLengthFailure();
         }
         return super.embedTexts(texts, traceHeaders)
-                .thenCompose(vectors -> CompletableFuture.allOf(
-                                tokenLimit.measureFor(texts), byteLimit.measureFor(texts))
-                        .thenCompose(_ -> texts.stream().anyMatch(this::exceedsInputLimit)
-                                ? createLengthFailure()
-                                : CompletableFuture.completedFuture(vectors)));
+                .thenCompose(
+                        vectors -> CompletableFuture.allOf(tokenLimit.measureFor(texts), byteLimit.measureFor(texts))
+                                .thenCompose(_ -> hasLongText(texts)
+                                        ? createLengthFailure()
+                                        : CompletableFuture.completedFuture(vectors)));
     }
 
     @Override
@@ -43,6 +43,15 @@ public final class TruncationCheckingEmbedder extends ForwardingEmbedder {
     @Override
     public boolean exceedsInputLimit(ByteString text) {
         return byteLimit.isExceededBy(text) || tokenLimit.isExceededBy(text);
+    }
+
+    private boolean hasLongText(List<ByteString> texts) {
+        for (ByteString text : texts) {
+            if (exceedsInputLimit(text)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static CompletableFuture<List<float[]>> createLengthFailure() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpRequest;
+import com.worthwise.runtime.http.JsonStrings;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer;
 import com.worthwise.runtime.http.HttpHandler;
+import com.worthwise.runtime.http.JsonStrings;
 import java.io.IOException;
 
 /** Jackson's parser for a whole body of well-formed UTF-8, which can also return a string without decoding it. */

@@ -3,6 +3,7 @@ package com.worthwise.gateway.http;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.google.protobuf.ByteString;
+import com.worthwise.runtime.http.JsonStrings;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonBuffer extends OutputStream implements BufferRecycler.Gettable {
     private static final int SEGMENT_BYTES = 128 << 10;
-    private static final int UNESCAPED_BYTES = 16 << 10;
+    private static final int UNESCAPED_BYTES = 4 << 10;
 
     private static final int MAX_NUMBER_BYTES = 20;
     private static final int HEX_DIGIT_BITS = 4;
@@ -106,15 +107,8 @@ public final class JsonBuffer extends OutputStream implements BufferRecycler.Get
     private void appendEscaped(ByteString utf8) {
         int end = utf8.size();
         utf8.copyTo(unescaped, 0);
-        for (int start = 0; start < end; ) {
-            int offset = JsonStrings.findSpecialByte(unescaped, start, end);
-            write(unescaped, start, offset - start);
-            if (offset < end) {
-                ensureSpace(JsonStrings.UNICODE_ESCAPE_BYTES);
-                length = JsonStrings.encodeEscape(unescaped[offset], bytes, length);
-            }
-            start = offset + 1;
-        }
+        ensureSpace(JsonStrings.UNICODE_ESCAPE_BYTES * end);
+        length = JsonStrings.writeEscaped(unescaped, end, bytes, length);
     }
 
     private void ensureSpace(int byteCount) {

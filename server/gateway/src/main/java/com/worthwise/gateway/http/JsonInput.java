@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.runtime.http.JsonStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;

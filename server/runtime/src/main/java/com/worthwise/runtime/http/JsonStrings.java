@@ -1,4 +1,4 @@
-package com.worthwise.gateway.http;
+package com.worthwise.runtime.http;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Scans the UTF-8 of JSON strings eight bytes at a time. Jackson visits each byte, and decodes to UTF-16. */
-final class JsonStrings {
+public final class JsonStrings {
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = EACH_BYTE << 7;
     private static final VarHandle LONG_VIEW =
@@ -16,11 +16,11 @@ final class JsonStrings {
     private static final String SHORT_ESCAPED = "\n\"\\\t\r\b\f/";
 
     private static final String SHORT_ESCAPES = "n\"\\trbf/";
-    static final int UNICODE_ESCAPE_BYTES = 6;
+    public static final int UNICODE_ESCAPE_BYTES = 6;
 
     private JsonStrings() {}
 
-    static boolean isAscii(byte[] bytes) {
+    public static boolean isAscii(byte[] bytes) {
         long bits = 0;
         int offset = 0;
         for (; offset <= bytes.length - Long.BYTES; offset += Long.BYTES) {
@@ -33,7 +33,7 @@ final class JsonStrings {
     }
 
     /** Returns the offset of the first quote, backslash or control character from {@code start}, or {@code end}. */
-    static int findSpecialByte(byte[] bytes, int start, int end) {
+    public static int findSpecialByte(byte[] bytes, int start, int end) {
         int offset = start;
         for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
             long word = (long) LONG_VIEW.get(bytes, offset);
@@ -54,7 +54,7 @@ final class JsonStrings {
     }
 
     /** Returns the code point of the escape at {@code offset}, or -1 if it is malformed or a lone surrogate. */
-    static int decodeEscape(byte[] json, int offset) {
+    public static int decodeEscape(byte[] json, int offset) {
         if (offset + 1 >= json.length || json[offset] != '\\') {
             return -1;
         }
@@ -73,11 +73,11 @@ final class JsonStrings {
     }
 
     /** Returns the length of the escape at {@code offset}, which stands for {@code codePoint}. */
-    static int getEscapeLength(byte[] json, int offset, int codePoint) {
+    public static int getEscapeLength(byte[] json, int offset, int codePoint) {
         return json[offset + 1] == 'u' ? UNICODE_ESCAPE_BYTES * Character.charCount(codePoint) : 2;
     }
 
-    static int getUtf8Length(int codePoint) {
+    public static int getUtf8Length(int codePoint) {
         if (codePoint < 0x800) {
             return codePoint < 0x80 ? 1 : 2;
         }
@@ -85,7 +85,7 @@ final class JsonStrings {
     }
 
     /** Writes {@code codePoint} as UTF-8, and returns the offset after it. */
-    static int encodeUtf8(int codePoint, byte[] output, int offset) {
+    public static int encodeUtf8(int codePoint, byte[] output, int offset) {
         int length = getUtf8Length(codePoint);
         int leadingBits = length == 1 ? 0 : 0xF00 >> length;
         output[offset] = (byte) (leadingBits | (codePoint >> (6 * (length - 1))));
@@ -96,7 +96,7 @@ final class JsonStrings {
     }
 
     /** Writes the escape of {@code value}, and returns the offset after it. */
-    static int encodeEscape(byte value, byte[] output, int offset) {
+    private static int encodeEscape(byte value, byte[] output, int offset) {
         output[offset] = '\\';
         int index = SHORT_ESCAPED.indexOf(value);
         if (index >= 0) {
@@ -109,6 +109,32 @@ final class JsonStrings {
         output[offset + 4] = (byte) HexFormat.of().toHighHexDigit(value);
         output[offset + 5] = (byte) HexFormat.of().toLowHexDigit(value);
         return offset + UNICODE_ESCAPE_BYTES;
+    }
+
+    /** Returns the length of the first {@code length} bytes of {@code utf8} with their escapes. */
+    public static int measureEscaped(byte[] utf8, int length) {
+        int escapedLength = length;
+        for (int offset = findSpecialByte(utf8, 0, length);
+                offset < length;
+                offset = findSpecialByte(utf8, offset + 1, length)) {
+            escapedLength += SHORT_ESCAPED.indexOf(utf8[offset]) >= 0 ? 1 : UNICODE_ESCAPE_BYTES - 1;
+        }
+        return escapedLength;
+    }
+
+    /** Writes the first {@code length} bytes of {@code utf8} with their escapes, and returns the offset after them. */
+    public static int writeEscaped(byte[] utf8, int length, byte[] output, int outputOffset) {
+        int end = outputOffset;
+        for (int start = 0; start < length; ) {
+            int offset = findSpecialByte(utf8, start, length);
+            System.arraycopy(utf8, start, output, end, offset - start);
+            end += offset - start;
+            if (offset < length) {
+                end = encodeEscape(utf8[offset], output, end);
+            }
+            start = offset + 1;
+        }
+        return end;
     }
 
     private static int decodeCodeUnit(byte[] json, int offset) {
