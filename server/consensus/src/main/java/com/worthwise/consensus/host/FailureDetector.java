@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Exchanges one keepalive per pair of nodes for all their groups, and tells a replica when its leader or its majority is
- * gone. It runs on the node's timer and network threads, so a long apply or flush causes no election.
+ * gone. It runs on its own timer and network thread, so a long apply or flush causes no election.
  */
 final class FailureDetector {
     private static final int KEEPALIVES_PER_TIMEOUT = 4;
@@ -40,7 +40,10 @@ final class FailureDetector {
     void start() {
         transport.registerHandler(ConsensusMethods.KEEPALIVE, this::receiveKeepalive);
         transport.addDisconnectListener(this::handleDisconnect);
-        host.environment.getTimer().scheduleRepeatedly(Duration.ofMillis(intervalMillis), this::runTick);
+        // Under overload, the shared timer also runs the continuations of requests that have timed out.
+        host.environment
+                .createDedicatedLoop("raft-keepalive")
+                .scheduleRepeatedly(Duration.ofMillis(intervalMillis), this::runTick);
     }
 
     private void runTick() {

@@ -10,8 +10,8 @@ import com.google.protobuf.Parser;
  * The last two IDs of each block probe and relay its connection.
  *
  * <p>Priority methods have a network thread of their own on both nodes, so their messages must be small and
- * their handlers must respond at once. Search methods share another such thread, and so do those of the controller, and the steps of a commit: 100, 122 and 200.
- * Only the methods 340-344 can be
+ * their handlers must respond at once. Search methods share another such thread. So do the steps of a commit, with 100, 122
+ * and 200, and the controller's methods, with 131, whose timeouts fence a voter. Only the methods 340-344 can be
  * called from another timeline.
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
@@ -22,11 +22,15 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     private static final int COMMIT_BLOCK = 11;
     private static final int RAFT_MESSAGE_ID = 100;
     private static final int RAFT_BATCH_ID = 122;
+    private static final int EXCHANGE_FENCE_ID = 131;
     private static final int WRITE_ID = 200;
     private static final int FIRST_CROSS_TIMELINE_ID = 340;
     private static final int LAST_CROSS_TIMELINE_ID = 344;
 
     public static int getBlock(int id) {
+        if (id == EXCHANGE_FENCE_ID) {
+            return CONTROL_BLOCK;
+        }
         return isCommitStep(id) ? COMMIT_BLOCK : id / IDS_PER_BLOCK;
     }
 

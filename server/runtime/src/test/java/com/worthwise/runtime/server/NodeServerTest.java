@@ -74,6 +74,7 @@ class NodeServerTest {
             throw new RpcException(RpcStatus.MOVED, "moved", request.getValue());
         });
         transport.registerHandler(PRIORITY_ECHO, CompletableFuture::completedFuture);
+        transport.registerHandler(createMethod(131), CompletableFuture::completedFuture);
         transport.registerHandler(createMethod(300), CompletableFuture::completedFuture);
         transport.registerHandler(SEARCH_ECHO, request -> CompletableFuture.supplyAsync(() -> request));
         transport.registerHandler(IGNORE, _ -> new CompletableFuture<>());
@@ -188,7 +189,7 @@ class NodeServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 300, 601})
+    @ValueSource(ints = {1, 131, 300, 601})
     void servesPriorityHeartbeatAndSearchCallsWhileEveryOtherNetworkThreadIsBlocked(int methodId) {
         RpcMethod<BytesValue, BytesValue> method = createMethod(methodId);
         NettyTransport client = createTransport("one");
