@@ -11,6 +11,7 @@ import com.worthwise.log.write.WriteContext;
 import com.worthwise.log.write.WriteMemory;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Overwrites;
+import com.worthwise.protocol.backup.BackupJournals;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
@@ -35,6 +36,7 @@ final class LogContext {
 
     private final NodeEnvironment environment;
     private final WorkspaceMeter meter;
+    private final BackupJournals backupJournals;
     private final LogMetrics metrics;
     private final WriteContext writeContext;
     private final LeaderWarmUp leaderWarmUp;
@@ -50,7 +52,8 @@ final class LogContext {
     private final AtomicInteger unfinishedCompactionCount = new AtomicInteger();
     private volatile List<String> declaredLostAddresses = List.of();
 
-    LogContext(NodeEnvironment environment, WorkspaceMeter meter) {
+    LogContext(NodeEnvironment environment, WorkspaceMeter meter, BackupJournals backupJournals) {
+        this.backupJournals = backupJournals;
         this.meter = meter;
         this.environment = environment;
         startMillis = environment.getClock().getWallClockMillis();
@@ -88,6 +91,10 @@ final class LogContext {
 
     WorkspaceMeter getMeter() {
         return meter;
+    }
+
+    BackupJournals getBackupJournals() {
+        return backupJournals;
     }
 
     NodeEnvironment getEnvironment() {

@@ -72,7 +72,7 @@ public final class LogService implements RoleService {
         this.raftHost = raftHost;
         leaderDelays = new LeaderDelays(nodeContext.environment(), raftHost);
         environment = nodeContext.environment();
-        context = new LogContext(environment, nodeContext.meter());
+        context = new LogContext(environment, nodeContext.meter(), nodeContext.backupJournals());
     }
 
     @Override

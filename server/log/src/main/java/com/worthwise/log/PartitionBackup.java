@@ -3,9 +3,11 @@ package com.worthwise.log;
 import com.google.protobuf.ByteString;
 import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.copy.BackupSnapshot;
+import com.worthwise.log.copy.JournalExport;
 import com.worthwise.log.copy.RestoreSteps;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
@@ -14,6 +16,7 @@ import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.LeaderWriter;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.backup.BackupJournal;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.DataBlock;
@@ -29,26 +32,34 @@ import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The backup's and the restores' access to one replica of a partition, while it leads. Thread-safe. */
 final class PartitionBackup implements BackupReplica {
+    private static final Duration SNAPSHOT_RELEASE_INTERVAL = Duration.ofSeconds(2);
+
     private final PartitionReplica replica;
     private final Database database;
     private final PartitionState state;
     private final TextRepair textRepair;
     private final Executor readExecutor;
+    private final NodeEnvironment environment;
     private final long nodeStartMillis;
+    private final BackupJournal journal;
+    private final List<BackupSnapshot> openSnapshots = new CopyOnWriteArrayList<>();
 
     /** The last version that the replica had when it opened, or that a leader had assigned before this process started. */
     private volatile long versionAtStart;
@@ -64,6 +75,8 @@ final class PartitionBackup implements BackupReplica {
         this.state = state;
         this.textRepair = textRepair;
         readExecutor = context.getBacklogExecutor();
+        environment = context.getEnvironment();
+        journal = context.getBackupJournals().createJournal();
         nodeStartMillis = context.getStartMillis();
         versionAtStart = state.getApplied().getAppliedVersion();
     }
@@ -73,6 +86,35 @@ final class PartitionBackup implements BackupReplica {
         if (position.getWallClockMillis() < nodeStartMillis) {
             versionAtStart = position.getAppliedVersion();
         }
+    }
+
+    /** Call it before the database has the rows of {@code outcomes}, so that the journal is never behind a snapshot. */
+    void recordOutcomes(WriteOutcomes outcomes) {
+        journal.appendRecord(outcomes.getPreviousVersion(), outcomes.getLastVersion(), outcomes);
+    }
+
+    void stopJournal() {
+        journal.stopRecording();
+    }
+
+    void expireJournal() {
+        journal.expireRecords();
+    }
+
+    void close() {
+        journal.close();
+    }
+
+    /** Returns {@code erasure}, which waits for every snapshot. Until it ends, the exports continue from new snapshots. */
+    <T> CompletableFuture<T> releaseSnapshotsUntil(CompletableFuture<T> erasure) {
+        environment.getTimer().schedule(SNAPSHOT_RELEASE_INTERVAL, () -> {
+            if (!erasure.isDone()) {
+                openSnapshots.forEach(
+                        snapshot -> environment.getBackgroundExecutor().execute(snapshot::releaseSnapshot));
+                releaseSnapshotsUntil(erasure);
+            }
+        });
+        return erasure;
     }
 
     /** A rewind restarts every process, which then assigns the last versions of {@code chain} again. */
@@ -87,8 +129,31 @@ final class PartitionBackup implements BackupReplica {
 
     @Override
     public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
+        if (previous != null) {
+            journal.releaseRecords(previous.getVersion());
+        }
+        return openChanges(previous);
+    }
+
+    @Override
+    public Optional<BlockReader> openCatchUp(ObjectChain base) {
+        return openChanges(base);
+    }
+
+    private Optional<BlockReader> openChanges(@Nullable ObjectChain previous) {
+        journal.startRecording();
         return BackupSnapshot.openSnapshot(database, previous, this::excludesRewind)
-                .map(RepairingReader::new);
+                .map(snapshot -> {
+                    ObjectChain chain = snapshot.describeChain();
+                    Optional<BackupJournal.Reader> records = previous == null
+                            ? Optional.empty()
+                            : journal.openReader(previous.getVersion(), chain.getVersion());
+                    if (records.isEmpty()) {
+                        return new RepairingReader(snapshot);
+                    }
+                    snapshot.close();
+                    return new JournalExport(records.get(), chain);
+                });
     }
 
     @Override
@@ -206,6 +271,7 @@ final class PartitionBackup implements BackupReplica {
 
         RepairingReader(BackupSnapshot snapshot) {
             this.snapshot = snapshot;
+            openSnapshots.add(snapshot);
         }
 
         @Override
@@ -228,6 +294,7 @@ final class PartitionBackup implements BackupReplica {
 
         @Override
         public void close() {
+            openSnapshots.remove(snapshot);
             snapshot.close();
         }
     }

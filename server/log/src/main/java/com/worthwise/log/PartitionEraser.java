@@ -44,6 +44,7 @@ final class PartitionEraser implements ErasureTarget {
     private final RaftGroup group;
     private final Database database;
     private final PartitionState state;
+    private final PartitionBackup backup;
     private final BooleanSupplier purging;
     private final LongSupplier sizeSource;
     private final boolean openedIncomplete;
@@ -57,6 +58,7 @@ final class PartitionEraser implements ErasureTarget {
             RaftGroup group,
             Database database,
             PartitionState state,
+            PartitionBackup backup,
             BooleanSupplier purging,
             LongSupplier sizeSource) {
         this.sizeSource = sizeSource;
@@ -64,6 +66,7 @@ final class PartitionEraser implements ErasureTarget {
         this.group = group;
         this.database = database;
         this.state = state;
+        this.backup = backup;
         this.purging = purging;
         openedIncomplete =
                 state.getApplied().copying() || state.getApplied().partition().getEpoch() == 0;
@@ -139,9 +142,10 @@ final class PartitionEraser implements ErasureTarget {
 
     private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition) {
         ByteString startKey = partition.getEpoch() == 0 ? null : ByteString.EMPTY;
+        backup.expireJournal();
         return eraseBaseTexts(startKey)
                 .thenCompose(_ -> eraseOrphans(startKey))
-                .thenCompose(_ -> database.eraseObsoleteData())
+                .thenCompose(_ -> backup.releaseSnapshotsUntil(database.eraseObsoleteData()))
                 .thenRun(() -> rangeInFiles = partition.getRange())
                 .whenComplete((_, failure) -> {
                     if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {

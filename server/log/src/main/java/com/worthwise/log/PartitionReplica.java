@@ -14,6 +14,7 @@ import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RepairQuery;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.repair.CopyRepair;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.repair.TextStoreCopies;
@@ -102,7 +103,7 @@ final class PartitionReplica implements StateMachine {
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
         sizeBytes = database.getSizeBytes();
         eraser = new PartitionEraser(
-                context.getEnvironment(), group, database, state, () -> purgeScheduled, () -> sizeBytes);
+                context.getEnvironment(), group, database, state, backup, () -> purgeScheduled, () -> sizeBytes);
         context.addReplica(this);
         group.getEventLoop().scheduleRepeatedly(PERIODIC_TASK_INTERVAL, this::runPeriodicTasks);
         schedulePurge();
@@ -329,6 +330,7 @@ final class PartitionReplica implements StateMachine {
     public void onLeadershipLost() {
         LeaderWriter previous = writer;
         writer = null;
+        backup.stopJournal();
         if (previous != null) {
             previous.close();
         }
@@ -347,6 +349,7 @@ final class PartitionReplica implements StateMachine {
         versionMap.close();
         textRepair.close();
         eraser.close();
+        backup.close();
         context.removeReplica(this);
     }
 
@@ -469,6 +472,11 @@ final class PartitionReplica implements StateMachine {
     }
 
     private final class StateListener implements PartitionState.Listener {
+        @Override
+        public void onOutcomesAccepted(WriteOutcomes outcomes) {
+            backup.recordOutcomes(outcomes);
+        }
+
         @Override
         public void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes) {
             tail.appendChanges(

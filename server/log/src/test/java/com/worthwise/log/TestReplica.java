@@ -14,6 +14,7 @@ import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RowHint;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
@@ -65,6 +66,7 @@ final class TestReplica implements PartitionState.Listener {
     PartitionState state;
     final VersionMap versionMap = new VersionMap(new WorkspaceBudget(1 << 20));
     TestReplica child;
+    Consumer<WriteOutcomes> outcomesConsumer = _ -> {};
     private VersionMapWriter versionMapWriter;
     private boolean purging = true;
 
@@ -283,6 +285,11 @@ final class TestReplica implements PartitionState.Listener {
         return dumpRows().stream()
                 .filter(row -> row.startsWith(tableName + " "))
                 .count();
+    }
+
+    @Override
+    public void onOutcomesAccepted(WriteOutcomes outcomes) {
+        outcomesConsumer.accept(outcomes);
     }
 
     @Override

@@ -121,7 +121,8 @@ public final class Node {
                 roles.contains(Role.LOG) ? List.of() : UnusedReplicaFiles.findLogFiles(environment.getDisk());
         List<ErasureTarget> unusedStoreFiles =
                 stores.isEmpty() ? UnusedReplicaFiles.findStoreFiles(environment.getDisk()) : List.of();
-        List<ErasureTarget> copiedFiles = List.of(new TransferredFiles(context.fileTransfers()));
+        List<ErasureTarget> copiedFiles =
+                List.of(new TransferredFiles(context.fileTransfers()), new JournalFiles(context.backupJournals()));
         eraser = new NodeEraser(
                 environment,
                 () -> Stream.concat(

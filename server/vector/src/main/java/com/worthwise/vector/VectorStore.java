@@ -80,10 +80,7 @@ final class VectorStore implements Store, VectorSink {
     private final DocumentVerifier verifier;
     private final VectorBackup backup;
 
-    /** The keys of the vectors in the write batch that is being built. */
-    private final List<byte[]> uncommittedVectorKeys = new ArrayList<>();
-
-    /** The workspace of each of those vectors that is a sample. */
+    /** The workspace of each sample among the vectors in the write batch that is being built. */
     private final List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
 
     /** The applied version when readiness was first polled, or -1. Later chunks do not delay it. */
@@ -96,8 +93,7 @@ final class VectorStore implements Store, VectorSink {
         embedding = model.embedding;
         search = model.search;
         this.openStores = openStores;
-        backup = new VectorBackup(
-                replica, embedding.node().environment(), embedding.model().description(), openStores.backupContext);
+        backup = new VectorBackup(replica, embedding.node(), embedding.model().description(), openStores.backupContext);
         supplier = new VectorSupplier(embedding, replica, openStores::getResidentCapacity, this);
         pendingSet = supplier.getPendingSet();
         retryQueue = supplier.getRetryQueue();
@@ -465,7 +461,9 @@ final class VectorStore implements Store, VectorSink {
         }
         // Before the write, so that a search that no longer finds the chunk pending finds it in the index.
         indexes.applyVector(workspaceKey, key, value, provisional, row, age);
-        uncommittedVectorKeys.add(key);
+        if (!provisional) {
+            backup.addVector(key, value);
+        }
     }
 
     private void countSample(ByteString workspaceKey) {
@@ -478,8 +476,7 @@ final class VectorStore implements Store, VectorSink {
     }
 
     private void finishCommit() {
-        backup.recordStoredVectors(uncommittedVectorKeys);
-        uncommittedVectorKeys.clear();
+        backup.recordAddedVectors();
         pendingSet.finishCommit();
         pullServer.answerReadyPulls();
         sampledWorkspaceKeys.forEach(this::countSample);

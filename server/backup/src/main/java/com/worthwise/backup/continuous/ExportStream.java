@@ -33,6 +33,8 @@ final class ExportStream {
     private final Bucket bucket;
     private final Role role;
     private final ChainTable table;
+    private final LastFailure incrementFailure = new LastFailure();
+    private final LastFailure baseFailure = new LastFailure();
 
     /** The sequence of the objects that no manifest has yet, or {@link Long#MAX_VALUE} if there are none. */
     private long incrementSequence = Long.MAX_VALUE;
@@ -40,16 +42,46 @@ final class ExportStream {
     private long baseSequence = Long.MAX_VALUE;
     private @Nullable ObjectChain finishedBase;
     private int sourceIndex;
+
+    private @Nullable Round lastRound;
+
+    /** The first round after the last one without a manifest. A failure up to it can be that of the bucket. */
+    private long bucketRecoveryRoundNumber;
+
+    /** The round that started the last export of the current source if that has failed, and otherwise 0. */
+    private long failedRoundNumber;
+
     private boolean closed;
-    private String incrementFailure = "";
-    private String baseFailure = "";
     private boolean lastBaseFailed;
+
+    /** Why an export failed, until its retry has ended or has uploaded more. That can take minutes. */
+    private static final class LastFailure {
+        String description = "";
+        long uploadedBytes;
+        long retryBytes;
+
+        void recordProgress(long byteCount) {
+            retryBytes = byteCount;
+            description = byteCount > uploadedBytes ? "" : description;
+        }
+
+        void recordEnd(String newDescription) {
+            description = newDescription;
+            uploadedBytes = retryBytes;
+            retryBytes = 0;
+        }
+    }
 
     /**
      * @param sequence that of the newest manifest at the start of the round
      * @param damageMillis a chain whose base is older can have a missing or damaged object
      */
     record Round(long number, long sequence, long startMillis, long timelineId, long damageMillis) {
+        /** Returns true if each round from {@code earlier} on has written a manifest, or none could yet. */
+        boolean followsManifestsSince(Round earlier) {
+            return sequence == 0 || sequence - earlier.sequence >= number - earlier.number;
+        }
+
         boolean mayBeDamaged(ObjectChain chain) {
             // A base with a future time is from before a step of the clock.
             return chain.getBaseMillis() < damageMillis || (damageMillis > 0 && chain.getBaseMillis() > startMillis);
@@ -75,27 +107,38 @@ final class ExportStream {
 
     /** Returns why the last increment or base failed, or an empty string. */
     String getFailure() {
-        return incrementFailure.isEmpty() ? baseFailure : incrementFailure;
+        return (incrementFailure.description.isEmpty() ? baseFailure : incrementFailure).description;
     }
 
     /**
      * Starts the exports that are due. The result completes when this round has nothing more to wait for, and never fails.
      *
-     * @param sources each has the {@code target_id} of a job as its replica ID. The next one is used after a failure
+     * @param sources each has the {@code target_id} of a job as its replica ID. The next one is used after a failure, unless
+     *     the bucket has failed for the coordinator too. Only the current one has the journal of the chain
      */
     CompletableFuture<Boolean> exportChanges(Round round, ByteString startKey, List<Replica> sources) {
+        if (lastRound != null && !round.followsManifestsSince(lastRound)) {
+            bucketRecoveryRoundNumber = round.number();
+        }
+        sourceIndex += failedRoundNumber > bucketRecoveryRoundNumber ? 1 : 0;
+        failedRoundNumber = 0;
+        lastRound = round;
         Replica source = sources.get(sourceIndex % sources.size());
         ObjectChain current = table.findChain(startKey);
         if (current == null) {
             return exportBase(round, source, false).thenCompose(_ -> exportIncrement(round, startKey, source));
         }
-        if (round.mayBeDamaged(current)
-                || Math.abs(round.startMillis() - current.getBaseMillis())
-                        >= context.getSettings().retention().toMillis() / BASES_PER_RETENTION
-                || current.getTotalBytes() > 2 * current.getBaseBytes() + MAX_EXCESS_INCREMENT_BYTES) {
+        if (needsBase(round, current)) {
             exportBase(round, source, true);
         }
         return exportIncrement(round, startKey, source);
+    }
+
+    private boolean needsBase(Round round, ObjectChain chain) {
+        return round.mayBeDamaged(chain)
+                || Math.abs(round.startMillis() - chain.getBaseMillis())
+                        >= context.getSettings().retention().toMillis() / BASES_PER_RETENTION
+                || chain.getTotalBytes() > 2 * chain.getBaseBytes() + MAX_EXCESS_INCREMENT_BYTES;
     }
 
     private CompletableFuture<Boolean> exportBase(Round round, Replica source, boolean replacesChain) {
@@ -103,7 +146,7 @@ final class ExportStream {
             return CompletableFuture.completedFuture(true);
         }
         baseSequence = round.sequence();
-        return runExport(source, BackupJob.Export.newBuilder().setSequence(baseSequence))
+        return runExport(round, source, BackupJob.Export.newBuilder().setSequence(baseSequence), baseFailure)
                 .handle((status, failure) -> {
                     if (failure == null) {
                         finishedBase = status.getChain().toBuilder()
@@ -112,9 +155,8 @@ final class ExportStream {
                     } else {
                         baseSequence = Long.MAX_VALUE;
                     }
-                    // It shows until the next base has ended, so a single failure beside a working chain is only
-                    // retried.
-                    baseFailure = lastBaseFailed || !replacesChain ? describeFailure(source, failure) : "";
+                    // A single failure beside a working chain is only retried.
+                    baseFailure.recordEnd(lastBaseFailed || !replacesChain ? describeFailure(source, failure) : "");
                     lastBaseFailed = failure != null;
                     return true;
                 });
@@ -129,13 +171,15 @@ final class ExportStream {
         incrementSequence = round.sequence();
         long revision = table.getRevision();
         return runExport(
+                        round,
                         source,
                         BackupJob.Export.newBuilder()
                                 .setSequence(incrementSequence)
-                                .setPrevious(previous))
+                                .setPrevious(previous),
+                        incrementFailure)
                 .handle((status, failure) -> {
                     incrementSequence = Long.MAX_VALUE;
-                    incrementFailure = describeFailure(source, failure);
+                    incrementFailure.recordEnd(describeFailure(source, failure));
                     if (failure != null) {
                         return true;
                     }
@@ -155,12 +199,16 @@ final class ExportStream {
                     }
                     if (!status.hasChain()) {
                         exportBase(round, source, false);
+                    } else if (stored && baseSequence == Long.MAX_VALUE && !needsBase(round, previous)) {
+                        // No retry will replace the failure of a base that is no longer needed.
+                        baseFailure.recordEnd("");
                     }
                     return true;
                 });
     }
 
-    private CompletableFuture<BackupJobStatus> runExport(Replica source, BackupJob.Export.Builder export) {
+    private CompletableFuture<BackupJobStatus> runExport(
+            Round round, Replica source, BackupJob.Export.Builder export, LastFailure lastFailure) {
         int usedIndex = sourceIndex;
         return context.runJob(
                         bucket,
@@ -169,10 +217,14 @@ final class ExportStream {
                                 .setRole(role)
                                 .setTargetId(source.getReplicaId())
                                 .setExport(export),
-                        _ -> {})
+                        lastFailure::recordProgress)
                 .thenCompose(status ->
                         requireVisible(status.getChain(), export.getPrevious()).thenApply(_ -> status))
-                .whenComplete((_, failure) -> sourceIndex = failure == null ? sourceIndex : usedIndex + 1);
+                .whenComplete((_, failure) -> {
+                    if (failure != null && usedIndex == sourceIndex) {
+                        failedRoundNumber = round.number();
+                    }
+                });
     }
 
     /** At another node, the URL can name another directory or server. So no manifest has an object that this node has not seen. */

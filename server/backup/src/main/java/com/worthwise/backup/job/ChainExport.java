@@ -1,6 +1,9 @@
 package com.worthwise.backup.job;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
 import com.worthwise.protocol.backup.BackupReplica;
@@ -10,11 +13,14 @@ import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.ObjectReference;
 import com.worthwise.runtime.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -25,6 +31,7 @@ final class ChainExport {
     private final Bucket bucket;
     private final BackupJob.Export request;
     private final LongFunction<Duration> basePacer;
+    private final LongConsumer progress;
     private final Clock clock;
     private final Duration interval;
     private final List<ObjectReference> objects;
@@ -36,13 +43,20 @@ final class ChainExport {
 
     /**
      * @param basePacer returns the delay of an upload of that many bytes for a base
+     * @param progress gets the size of each uploaded object
      * @param interval the time between increments
      */
     ChainExport(
-            Bucket bucket, BackupJob.Export request, LongFunction<Duration> basePacer, Clock clock, Duration interval) {
+            Bucket bucket,
+            BackupJob.Export request,
+            LongFunction<Duration> basePacer,
+            LongConsumer progress,
+            Clock clock,
+            Duration interval) {
         this.bucket = bucket;
         this.request = request;
         this.basePacer = basePacer;
+        this.progress = progress;
         this.clock = clock;
         this.interval = interval;
         objects = new ArrayList<>(request.getPrevious().getObjectsList());
@@ -92,11 +106,15 @@ final class ChainExport {
 
     private CompletableFuture<ObjectChain> uploadBlocks(
             BackupReplica.BlockReader reader, LongFunction<Duration> pacer) {
+        // A reader that has taken a later snapshot continues beyond this version, and must overtake the writes.
+        long pacedVersion = reader.describeChain().getVersion();
         return bucket.tasks()
                 .repeatStep(() -> bucket.runOnExecutor(() -> readObject(reader))
                         .thenCompose(object -> object.isEmpty()
                                 ? CompletableFuture.completedFuture(false)
-                                : uploadObject(object, pacer)))
+                                : uploadObject(
+                                        object,
+                                        throughVersion > pacedVersion ? Duration.ZERO : pacer.apply(object.size()))))
                 .thenApply(_ -> reader.describeChain().toBuilder()
                         .addAllObjects(objects)
                         .setTotalBytes(totalBytes)
@@ -114,19 +132,39 @@ final class ChainExport {
             if (block == null) {
                 break;
             }
-            object = object.concat(
-                    DataObject.newBuilder().addBlocks(block).build().toByteString());
+            object = object.concat(encodeBlock(block));
             throughVersion = block.getThroughVersion();
         }
         return object;
     }
 
-    private CompletableFuture<Boolean> uploadObject(ByteString object, LongFunction<Duration> pacer) {
+    /** Returns a {@link DataObject} with {@code block}, without a copy of its rows. */
+    private static ByteString encodeBlock(DataBlock block) {
+        ByteString versions = block.toBuilder().clearRows().build().toByteString();
+        return encodeField(
+                DataObject.BLOCKS_FIELD_NUMBER,
+                versions.concat(encodeField(DataBlock.ROWS_FIELD_NUMBER, block.getRows())));
+    }
+
+    private static ByteString encodeField(int fieldNumber, ByteString value) {
+        byte[] prefix = new byte[CodedOutputStream.computeBytesSize(fieldNumber, value) - value.size()];
+        CodedOutputStream output = CodedOutputStream.newInstance(prefix);
+        try {
+            output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(value.size());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return UnsafeByteOperations.unsafeWrap(prefix).concat(value);
+    }
+
+    private CompletableFuture<Boolean> uploadObject(ByteString object, Duration delay) {
         return bucket.tasks()
-                .waitFor(pacer.apply(object.size()))
+                .waitFor(delay)
                 .thenCompose(_ -> bucket.writeObject(request.getSequence(), object))
                 .thenCompose(written -> {
                     totalBytes += written.getSizeBytes();
+                    progress.accept(written.getSizeBytes());
                     return Chains.appendObject(
                             bucket,
                             objects,

@@ -121,6 +121,7 @@ public final class JobRunner {
                                 bucket,
                                 request.getExport(),
                                 this::reserveBaseUpload,
+                                progress,
                                 context.getClock(),
                                 context.getSettings().interval())
                         .exportReplica(getReplica(request))

@@ -58,7 +58,12 @@ class ChainExportTest {
                 node.getWorkerExecutor(),
                 node.getMeterRegistry().counter("uploaded"));
         ChainExport export = new ChainExport(
-                bucket, BackupJob.Export.getDefaultInstance(), _ -> Duration.ofSeconds(5), node, Duration.ofSeconds(5));
+                bucket,
+                BackupJob.Export.getDefaultInstance(),
+                _ -> Duration.ofSeconds(5),
+                _ -> {},
+                node,
+                Duration.ofSeconds(5));
         CompletableFuture<Optional<ObjectChain>> chain = export.exportReplica(new Replica(version));
         simulation.runUntil("the base", Duration.ofHours(1), chain::isDone);
         return chain.join().orElseThrow();

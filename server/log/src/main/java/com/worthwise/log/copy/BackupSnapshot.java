@@ -14,38 +14,39 @@ import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.PartitionDescriptor;
-import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
-import java.util.List;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The batches of a state copy, all from one snapshot, so that their end is a state that the partition had. */
+/**
+ * The batches of a state copy, whose end is a state that the partition had. They are from one snapshot, unless an erasure has
+ * released that. A row that has changed until the next snapshot has moved to the end of the change index, and is read again.
+ * Thread-safe.
+ */
 public final class BackupSnapshot implements BackupReplica.BlockReader {
-
-    private final Database.Snapshot snapshot;
-    private final PartitionDescriptor partition;
-    private final List<RestoreState.WorkspaceFence> fences;
+    private final Database database;
     private final long startVersion;
-    private final long endVersion;
-    private final LastChange lastChange;
+
+    /** Null once it is released. */
+    private Database.@Nullable Snapshot openSnapshot;
+
+    /** The end of the latest snapshot. */
+    private volatile ObjectChain chain;
+
     private long afterVersion;
 
     private record LastChange(long version, long logTimeMillis) {}
 
-    private BackupSnapshot(Database.Snapshot snapshot, long startVersion) {
-        this.snapshot = snapshot;
+    private BackupSnapshot(Database database, Database.Snapshot snapshot, long startVersion) {
+        this.database = database;
         this.startVersion = startVersion;
+        openSnapshot = snapshot;
         afterVersion = startVersion;
-        PartitionReader reader = new PartitionReader(snapshot);
-        partition = reader.readPartition();
-        AppliedState applied = new AppliedState(reader.readPosition(), partition, StateCopy.isUnfinished(snapshot), 0);
-        applied.requireReadable();
-        fences = applied.position().getRestore().getFencesList();
-        endVersion = applied.getAppliedVersion();
-        lastChange = findLastChange(endVersion);
+        chain = describeSnapshot(snapshot);
     }
 
     /**
@@ -59,14 +60,10 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
         Database.Snapshot snapshot = database.createSnapshot();
         boolean usable = false;
         try {
-            BackupSnapshot opened = new BackupSnapshot(snapshot, previous == null ? 0 : previous.getVersion());
+            BackupSnapshot opened =
+                    new BackupSnapshot(database, snapshot, previous == null ? 0 : previous.getVersion());
             usable = previous == null
-                    || (previous.getVersion() <= opened.endVersion
-                            && KeyRanges.containsRange(previous.getRange(), opened.partition.getRange())
-                            && previous.getRecoveryCount()
-                                    == PartitionEpochs.getRecoveryCount(opened.partition.getEpoch())
-                            && previous.getLostVersionsList().equals(opened.partition.getLostVersionsList())
-                            && opened.hasHistoryOf(previous, excludesRewind));
+                    || (canContinue(previous, opened.chain) && hasHistoryOf(snapshot, previous, excludesRewind));
             return usable ? Optional.of(opened) : Optional.empty();
         } finally {
             if (!usable) {
@@ -75,22 +72,47 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
         }
     }
 
+    private static boolean canContinue(ObjectChain previous, ObjectChain next) {
+        return previous.getVersion() <= next.getVersion()
+                && KeyRanges.containsRange(previous.getRange(), next.getRange())
+                && previous.getRecoveryCount() == next.getRecoveryCount()
+                && previous.getLostVersionsList().equals(next.getLostVersionsList());
+    }
+
+    private static ObjectChain describeSnapshot(Database.Snapshot snapshot) {
+        PartitionReader reader = new PartitionReader(snapshot);
+        PartitionDescriptor partition = reader.readPartition();
+        AppliedState applied = new AppliedState(reader.readPosition(), partition, StateCopy.isUnfinished(snapshot), 0);
+        applied.requireReadable();
+        LastChange lastChange = findLastChange(snapshot, applied.getAppliedVersion());
+        return ObjectChain.newBuilder()
+                .setRange(partition.getRange())
+                .setVersion(applied.getAppliedVersion())
+                .setLastChangeVersion(lastChange.version())
+                .setLastChangeLogTimeMillis(lastChange.logTimeMillis())
+                .addAllLostVersions(partition.getLostVersionsList())
+                .addAllFences(applied.position().getRestore().getFencesList())
+                .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
+                .build();
+    }
+
     /**
      * Returns false if the versions of {@code chain} may have been assigned again. If a later change has replaced its last one, the
      * rows cannot tell.
      */
-    private boolean hasHistoryOf(ObjectChain chain, Predicate<ObjectChain> excludesRewind) {
+    private static boolean hasHistoryOf(
+            DatabaseReader snapshot, ObjectChain chain, Predicate<ObjectChain> excludesRewind) {
         LastChange expected = new LastChange(chain.getLastChangeVersion(), chain.getLastChangeLogTimeMillis());
         // Only a chain that has been in a manifest has completeMillis.
         if (expected.version() == 0 || chain.getCompleteMillis() == 0) {
             return true;
         }
-        LastChange actual = findLastChange(chain.getVersion());
+        LastChange actual = findLastChange(snapshot, chain.getVersion());
         return actual.version() < expected.version() ? excludesRewind.test(chain) : actual.equals(expected);
     }
 
     /** A cursor only advances, so this reads growing ranges that end at {@code maxVersion}. */
-    private LastChange findLastChange(long maxVersion) {
+    private static LastChange findLastChange(DatabaseReader snapshot, long maxVersion) {
         LastChange last = new LastChange(0, 0);
         long lowestVersion = maxVersion + 1;
         for (long rangeSize = 1; last.version() == 0 && lowestVersion > 0; rangeSize *= 4) {
@@ -108,16 +130,17 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
 
     /** Throws {@link DamagedTextException} for an unreadable text, unless no member has it. */
     @Override
-    public @Nullable DataBlock readBlock() {
-        if (afterVersion == endVersion) {
+    public synchronized @Nullable DataBlock readBlock() {
+        if (afterVersion == chain.getVersion()) {
             return null;
         }
+        Database.Snapshot snapshot = openSnapshot != null ? openSnapshot : renewSnapshot();
         CopyBatch batch = CopyReader.readSnapshotBatch(
                 snapshot,
                 CopyCursor.newBuilder()
                         .setAfterVersion(afterVersion)
                         .setCompleteVersion(startVersion)
-                        .setThroughVersion(endVersion)
+                        .setThroughVersion(chain.getVersion())
                         .build());
         CopyBatch.Builder rows = batch.toBuilder().clearPartition().clearSourcePosition();
         for (int index = 0; index < batch.getDocumentsCount(); index++) {
@@ -149,19 +172,36 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
 
     @Override
     public ObjectChain describeChain() {
-        return ObjectChain.newBuilder()
-                .setRange(partition.getRange())
-                .setVersion(endVersion)
-                .setLastChangeVersion(lastChange.version())
-                .setLastChangeLogTimeMillis(lastChange.logTimeMillis())
-                .addAllLostVersions(partition.getLostVersionsList())
-                .addAllFences(fences)
-                .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
-                .build();
+        return chain;
+    }
+
+    /** Blocks until a running {@link #readBlock} has ended. The next one takes a new snapshot. */
+    public synchronized void releaseSnapshot() {
+        if (openSnapshot != null) {
+            openSnapshot.close();
+            openSnapshot = null;
+        }
     }
 
     @Override
     public void close() {
-        snapshot.close();
+        releaseSnapshot();
+    }
+
+    private Database.Snapshot renewSnapshot() {
+        Database.Snapshot snapshot = database.createSnapshot();
+        try {
+            ObjectChain next = describeSnapshot(snapshot);
+            if (!canContinue(chain, next)) {
+                throw new RpcException(RpcStatus.UNAVAILABLE, "the partition was recovered during the export");
+            }
+            chain = next;
+            openSnapshot = snapshot;
+            return snapshot;
+        } finally {
+            if (openSnapshot == null) {
+                snapshot.close();
+            }
+        }
     }
 }

@@ -72,6 +72,9 @@ public final class PartitionState {
 
     /** Receives the effects of commands, on the group's event loop. */
     public interface Listener {
+        /** Is called before the database has the rows of {@code outcomes}, which assign at least one version. */
+        void onOutcomesAccepted(WriteOutcomes outcomes);
+
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
         void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes);
 
@@ -149,6 +152,9 @@ public final class PartitionState {
         PositionRow position = entryPosition.toBuilder()
                 .setAppliedVersion(outcomes.getLastVersion())
                 .build();
+        if (outcomes.getLastVersion() > outcomes.getPreviousVersion()) {
+            listener.onOutcomesAccepted(outcomes);
+        }
         OutcomeBatch rows = new OutcomeBatch(outcomes, listener.isPurging() ? database : null);
         rows.commitRows(versionMap, batch -> writeBatch(database, batch, position));
         for (WorkspaceUpdate workspace : outcomes.getWorkspacesList()) {

@@ -1,5 +1,6 @@
 package com.worthwise.routing.node;
 
+import com.worthwise.protocol.backup.BackupJournals;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.PartitionRouter;
@@ -19,7 +20,8 @@ public record NodeContext(
         NodeTimeline timeline,
         NodeHealth health,
         ProblemMonitor problems,
-        WorkspaceMeter meter) {
+        WorkspaceMeter meter,
+        BackupJournals backupJournals) {
     /** Returns a context whose heartbeats have not started yet. */
     public static NodeContext createContext(
             NodeEnvironment environment, NodeDescriptor node, List<String> seedAddresses) {
@@ -47,6 +49,7 @@ public record NodeContext(
                 timeline,
                 health,
                 problems,
-                meter);
+                meter,
+                new BackupJournals(environment));
     }
 }

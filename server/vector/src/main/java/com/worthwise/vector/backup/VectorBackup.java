@@ -2,8 +2,10 @@ package com.worthwise.vector.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.backup.BackupJournal;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.DataBlock;
@@ -13,6 +15,7 @@ import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.VectorBlock;
 import com.worthwise.protocol.text.ChunkHash;
+import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -46,26 +49,47 @@ public final class VectorBackup implements BackupReplica {
     private final NodeEnvironment environment;
     private final String modelIdentity;
     private final VectorBackupContext context;
-    private final VectorJournal journal;
+    private final BackupJournal journal;
+
+    /** The final vectors in the write batch that is being built. Confined to the replica's loop. */
+    private final VectorBlock.Builder uncommittedVectors = VectorBlock.newBuilder();
+
+    /** Counts the commits of vectors from a random start, so that no other replica or process has the same positions. It is 0 until the first export. */
+    private long journalPosition;
+
     private boolean hasLoadedVectors;
     private long lastUseMillis;
     /** True if no restore has loaded vectors since the rebuild of this replica. */
     private volatile boolean loadedByRebuild;
 
-    public VectorBackup(
-            ReplicaHandle replica, NodeEnvironment environment, String modelIdentity, VectorBackupContext context) {
+    public VectorBackup(ReplicaHandle replica, NodeContext node, String modelIdentity, VectorBackupContext context) {
         this.context = context;
         this.replica = replica;
-        this.environment = environment;
+        environment = node.environment();
         this.modelIdentity = modelIdentity;
-        journal = new VectorJournal(context.freeJournalBytes);
+        journal = node.backupJournals().createJournal();
         hasLoadedVectors = hasRestoredRow();
         lastUseMillis = environment.getClock().getMonotonicMillis();
     }
 
-    /** Call it after the vectors with {@code keys} have been written. */
-    public void recordStoredVectors(List<byte[]> keys) {
-        journal.recordKeys(keys);
+    /** Takes a row of {@link VectorTables#VECTORS} that is not marked for a retry. Call it on the replica's loop. */
+    public void addVector(byte[] key, byte[] value) {
+        uncommittedVectors.addDocuments(VectorBlock.Document.newBuilder()
+                .setKey(VectorRows.getDocumentKey(key))
+                .addVectors(UnsafeByteOperations.unsafeWrap(value)));
+    }
+
+    /** Call it on the replica's loop, after the vectors of {@link #addVector} have been written. */
+    public void recordAddedVectors() {
+        if (uncommittedVectors.getDocumentsCount() > 0) {
+            synchronized (this) {
+                if (journalPosition != 0) {
+                    journal.appendRecord(journalPosition, journalPosition + 1, uncommittedVectors.build());
+                    journalPosition++;
+                }
+            }
+            uncommittedVectors.clear();
+        }
     }
 
     /** Returns the values of {@link VectorRows} that a restore has loaded for {@code hashes}. Call it on the replica's loop. */
@@ -88,8 +112,9 @@ public final class VectorBackup implements BackupReplica {
         return found;
     }
 
-    /** Deletes the vectors that a rebuild or an interrupted restore has left. Call it on the replica's loop. */
+    /** Expires the journal, and deletes the vectors that a rebuild or an interrupted restore has left. Call it on the replica's loop. */
     public void eraseIdleVectors() {
+        journal.expireRecords();
         boolean isIdle = replica.getAppliedVersion() > 0
                 && environment.getClock().getMonotonicMillis() - lastUseMillis >= LOAD_IDLE_TIMEOUT.toMillis();
         boolean isRebuilt = loadedByRebuild && replica.getState() == StoreReplicaStatus.State.SERVING;
@@ -106,7 +131,7 @@ public final class VectorBackup implements BackupReplica {
     }
 
     public void close() {
-        journal.restartJournal(0, 0);
+        journal.close();
     }
 
     @Override
@@ -119,16 +144,18 @@ public final class VectorBackup implements BackupReplica {
 
     @Override
     public Optional<BlockReader> openExport(@Nullable ObjectChain previous) {
-        return openExport(previous, previous != null);
+        if (previous != null) {
+            journal.releaseRecords(previous.getJournalId());
+        }
+        return openChanges(previous);
     }
 
-    /** The journal stays with the increments, so this scans the documents. */
     @Override
     public Optional<BlockReader> openCatchUp(ObjectChain base) {
-        return openExport(base, false);
+        return openChanges(base);
     }
 
-    private Optional<BlockReader> openExport(@Nullable ObjectChain previous, boolean usesJournal) {
+    private Optional<BlockReader> openChanges(@Nullable ObjectChain previous) {
         if (previous != null
                 && !(KeyRanges.containsRange(previous.getRange(), replica.getRange())
                         && previous.getModelIdentity().equals(modelIdentity))) {
@@ -141,12 +168,20 @@ public final class VectorBackup implements BackupReplica {
                 .setModelIdentity(modelIdentity)
                 .setEmbedder(replica.getShard().getEmbedder())
                 .setVersion(Math.max(afterVersion, readEmbeddedVersion()));
-        List<byte[]> journaledKeys = null;
-        if (previous != null && usesJournal) {
-            chain.setJournalId(environment.createRandom().nextLong(1, Long.MAX_VALUE));
-            journaledKeys = journal.restartJournal(previous.getJournalId(), chain.getJournalId());
+        Optional<BackupJournal.Reader> records;
+        synchronized (this) {
+            if (journalPosition == 0) {
+                journalPosition = environment.createRandom().nextLong(1, Long.MAX_VALUE / 2);
+            }
+            journal.startRecording();
+            chain.setJournalId(journalPosition);
+            records =
+                    previous == null ? Optional.empty() : journal.openReader(previous.getJournalId(), journalPosition);
         }
-        return Optional.of(new VectorExport(replica.getDatabase(), chain.build(), afterVersion, journaledKeys));
+        return Optional.of(
+                records.isPresent()
+                        ? new VectorJournalExport(records.get(), chain.build())
+                        : new VectorExport(replica.getDatabase(), chain.build(), afterVersion));
     }
 
     @Override

@@ -3,14 +3,10 @@ package com.worthwise.vector.backup;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.ShardDescriptor;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 
 /** What the {@link VectorBackup}s of one node share. Thread-safe. */
 public final class VectorBackupContext {
-    private static final long JOURNAL_BYTES = 16 << 20;
-
-    final AtomicLong freeJournalBytes = new AtomicLong(JOURNAL_BYTES);
     volatile BiFunction<BackupReplica, ShardDescriptor, CompletableFuture<Boolean>> loader =
             (_, _) -> CompletableFuture.completedFuture(true);
 

@@ -1,0 +1,138 @@
+package com.worthwise.system.backup;
+
+import static com.worthwise.system.backup.BackupCluster.URL;
+import static com.worthwise.system.backup.BackupCluster.createText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.system.operations.DataDirectorySearch;
+import com.worthwise.system.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The backup keeps up without reading replicas, and does not delay an erasure. All times are virtual. */
+class BackupPaceSimulationTest {
+    private static final String MISSES = "worthwise.backup.journal.misses";
+    private static final String SECRET = "Q7xK2pLm9VtZ4hR8";
+
+    private final SimulatedObjectStore bucket = new SimulatedObjectStore();
+    private int paragraphId = 1000;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incrementsReadNoReplicaThroughAnErasureAndAnOutageOfTheBucket(boolean refusesOnlyWrites) {
+        BackupCluster source = new BackupCluster(1, "all=3", bucket, "backup.url", URL);
+        source.flushBackup();
+        editPages(source, 25);
+        long missCount = source.cluster.sumCounter(MISSES);
+
+        String compactionId = source.startOperation("compactions", Map.of());
+        editPages(source, 25);
+        source.requireRestored(compactionId);
+        bucket.setFaults(
+                refusesOnlyWrites ? SimulatedObjectStore.Faults.FULL : SimulatedObjectStore.Faults.UNREACHABLE);
+        editPages(source, 65);
+        assertThat(source.getStatus().state()).isEqualTo("failing");
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        editPages(source, 40);
+
+        assertThat(source.getStatus().state()).isEqualTo("running");
+        assertThat(source.getStatus().lagMs()).isLessThan(15_000);
+        assertThat(source.cluster.sumCounter(MISSES)).isEqualTo(missCount);
+        requireWholeRestore(source);
+    }
+
+    @Test
+    void compactionErasesTheJournalsWhileTheBucketIsUnreachable() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.flushBackup();
+        bucket.setFaults(SimulatedObjectStore.Faults.UNREACHABLE);
+        source.putDocument("notes", "secret", Map.of("title", SECRET, "text", "a page"));
+        source.putPages("notes", 30);
+        source.requireSuccess("DELETE", "/v1/workspaces/notes/documents/secret", null);
+        assertThat(listPathsWithSecret(source)).anyMatch(path -> path.contains("backup-journals"));
+
+        source.requireOutcome("succeeded", "compactions", Map.of());
+
+        assertThat(listPathsWithSecret(source)).isEmpty();
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        requireWholeRestore(source);
+    }
+
+    @Test
+    void slowFullCopyNeitherDelaysAnErasureNorShowsAnEarlierFailure() {
+        BackupCluster source = new BackupCluster(
+                1, "all=1", bucket, "log.initial_partition_count", "1", "backup.max_bytes_per_second", "16KiB");
+        IntStream.range(0, 12)
+                .forEach(index -> source.putDocument(
+                        "notes",
+                        "large-" + index,
+                        Map.of(
+                                "text",
+                                createText(IntStream.range(900 * index, 900 * index + 900)
+                                        .toArray()))));
+        source.putDocument("notes", "secret", Map.of("title", SECRET, "text", "a page"));
+        bucket.setFaults(SimulatedObjectStore.Faults.FULL);
+        source.changeBackupUrl(URL);
+        source.restartNode("node-1");
+        source.cluster.waitFor(Duration.ofSeconds(30));
+        assertThat(source.getStatus().state()).isEqualTo("failing");
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.operator.waitForValue(
+                "the end of the failure",
+                Duration.ofMinutes(30),
+                () -> Optional.of(source.getStatus())
+                        .filter(status -> status.detail().isEmpty()));
+        source.requireSuccess("DELETE", "/v1/workspaces/notes/documents/secret", null);
+
+        source.requireOutcome("succeeded", "compactions", Map.of());
+
+        assertThat(source.getStatus().state()).isEqualTo("starting");
+        assertThat(listPathsWithSecret(source)).isEmpty();
+        source.cluster.waitFor(Duration.ofMinutes(10));
+        requireWholeRestore(source);
+    }
+
+    /** Each second has a new page, and a delta or a whole text for an earlier one. */
+    private void editPages(BackupCluster source, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            String workspaceId = "notes-" + second % 3;
+            source.putDocument(
+                    workspaceId,
+                    "new-" + paragraphId,
+                    Map.of(
+                            "text",
+                            createText(IntStream.generate(() -> paragraphId++)
+                                    .limit(10)
+                                    .toArray())));
+            source.putDocument(
+                    workspaceId, "page-" + second % 2, Map.of("text", createText(0, 1, 2, 3, 4, 5, paragraphId++)));
+            source.cluster.waitFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private void requireWholeRestore(BackupCluster source) {
+        source.flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+    }
+
+    private static List<String> listPathsWithSecret(BackupCluster source) {
+        SimulatedDisk disk = source.cluster.getSimulation().getDisk(SimulatedCluster.getAddress("node-1"));
+        return disk.listPaths().stream()
+                .filter(path ->
+                        DataDirectorySearch.decodeContent(disk.readPath(path)).contains(SECRET))
+                .toList();
+    }
+}
