@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.DiskStatus;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
@@ -86,6 +87,13 @@ public interface RaftGroup extends RepairSource {
      * StateMachine#applyCommand}.
      */
     Membership getAppliedMembership();
+
+    /** Returns the location of the command being applied, or null if it was replayed. Call it only from {@link StateMachine#applyCommand}. */
+    @Nullable
+    RecordLocation findAppliedLocation();
+
+    /** Blocks, and returns the commands at {@code locations} that precede the first one which the WAL no longer has intact. */
+    List<ByteString> readCommands(List<RecordLocation> locations);
 
     /**
      * Returns true if this node cannot have lost a replica of a child that the command being applied, or a later one, splits

@@ -1,12 +1,14 @@
 package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one local replica, kept in the database that {@link StateMachineFactory} was given. The host
@@ -35,6 +37,11 @@ public interface StateMachine {
      * {@code index} is above {@link #getAppliedIndex}. Indexes have gaps, since Raft has entries of its own.
      */
     Object applyCommand(long index, ByteString command);
+
+    /** Returns the location from which {@link RaftGroup#readCommands} should still find applied commands, or null. Polled twice a second. */
+    default @Nullable RecordLocation findOldestNeededCommand() {
+        return null;
+    }
 
     /**
      * Returns the request for the next batch of a state copy.

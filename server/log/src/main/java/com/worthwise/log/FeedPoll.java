@@ -1,5 +1,6 @@
 package com.worthwise.log;
 
+import com.worthwise.log.feed.TailReader;
 import com.worthwise.protocol.HeapSizes;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
@@ -9,6 +10,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,7 @@ final class FeedPoll {
     private PollChangesResponse readBatches() {
         long elapsedMillis = clock.getMonotonicMillis() - startMillis;
         PollChangesResponse.Builder response = PollChangesResponse.newBuilder();
+        Map<PartitionReads, TailReader> tailReaders = new HashMap<>();
         long responseBytes = 0;
         for (int index = 0; index < request.getFetchesCount(); index++) {
             FetchChangesRequest fetch = request.getFetches(index);
@@ -87,8 +90,10 @@ final class FeedPoll {
             if (reads != null && elapsedMillis < request.getWaitMillis(index) && !reads.hasChanged(fetch)) {
                 continue;
             }
-            FetchChangesResponse batch =
-                    reads == null || responseBytes >= MAX_RESPONSE_BYTES ? null : reads.findRecentChanges(fetch);
+            FetchChangesResponse batch = reads == null || responseBytes >= MAX_RESPONSE_BYTES
+                    ? null
+                    : reads.findRecentChanges(
+                            fetch, tailReaders.computeIfAbsent(reads, PartitionReads::createTailReader));
             if (batch == null) {
                 response.addDeferredIndexes(index);
             } else {

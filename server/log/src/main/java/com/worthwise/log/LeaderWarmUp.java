@@ -4,6 +4,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.evaluation.WriteTransaction;
+import com.worthwise.log.message.RowChange;
+import com.worthwise.log.message.WriteOutcomes;
+import com.worthwise.log.rows.Changes;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.write.PreparedWrite;
 import com.worthwise.log.write.RowOverlay;
@@ -61,11 +64,12 @@ final class LeaderWarmUp {
         this.executor = executor;
     }
 
-    void offerChanges(PartitionState state, List<Change> changes) {
+    void offerChanges(PartitionState state, WriteOutcomes outcomes) {
+        List<RowChange> changes = outcomes.getChangesList();
         if (changes.isEmpty() || claimed.get() || !recordLoad(changes.size()) || claimed.getAndSet(true)) {
             return;
         }
-        List<Change> roundChanges = changes.subList(0, Math.min(changes.size(), CHANGES_PER_ROUND));
+        List<RowChange> roundChanges = changes.subList(0, Math.min(changes.size(), CHANGES_PER_ROUND));
         executor.execute(() -> {
             if (finishedChangeCount == 0) {
                 PRELOADED_JAR_CLASSES.forEach(ClassPreloader::preloadJar);
@@ -95,10 +99,11 @@ final class LeaderWarmUp {
     }
 
     /** Messages are serialized and parsed too, as the transport would. */
-    private static void runRound(PartitionState state, List<Change> changes) throws InvalidProtocolBufferException {
+    private static void runRound(PartitionState state, List<RowChange> rows) throws InvalidProtocolBufferException {
         WriteRequest.Builder write = WriteRequest.newBuilder();
         int resultBytes = 0;
-        for (Change change : changes) {
+        for (RowChange row : rows) {
+            Change change = Changes.decodeChange(row, 0);
             CheckVersionsRequest check = CheckVersionsRequest.newBuilder()
                     .setWorkspaceKey(Keys.getWorkspaceKey(change.getKey()))
                     .addDocumentKeys(change.getKey())

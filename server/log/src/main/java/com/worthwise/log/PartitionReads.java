@@ -6,6 +6,7 @@ import com.worthwise.log.copy.RestoreSteps;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
 import com.worthwise.log.feed.StateWaiters;
+import com.worthwise.log.feed.TailReader;
 import com.worthwise.log.query.ListingQueries;
 import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.repair.TextRepair;
@@ -192,9 +193,9 @@ final class PartitionReads {
         current.requireRange(request.getRange());
         long afterVersion = request.getAfterVersion();
         long maxWaitMillis = Math.min(Integer.toUnsignedLong(request.getMaxWaitMillis()), MAX_WAIT_MILLIS);
-        Supplier<FetchChangesResponse> read = () -> readFeedBatch(request);
+        Supplier<FetchChangesResponse> read = () -> readFeedBatch(request, createTailReader());
         if (afterVersion < current.getAppliedVersion()
-                && (request.getOmitSuperseded() || !tail.hasChangeAfter(afterVersion))) {
+                && (request.getOmitSuperseded() || !tail.hasResidentChangeAfter(afterVersion))) {
             CompletableFuture<FetchChangesResponse> result = admitRead();
             context.getBacklogExecutor().execute(() -> runReadAtVersion(result, afterVersion, read));
             return result;
@@ -220,22 +221,27 @@ final class PartitionReads {
 
     /** Answers {@code fetch} from memory, or returns null if it needs {@link #fetchChanges}, which also reports any failure. */
     @Nullable
-    FetchChangesResponse findRecentChanges(FetchChangesRequest fetch) {
+    FetchChangesResponse findRecentChanges(FetchChangesRequest fetch, TailReader reader) {
         long afterVersion = fetch.getAfterVersion();
         if (!group.isServing()
                 || fetch.getOmitSuperseded()
-                || (afterVersion != state.getApplied().getAppliedVersion() && !tail.hasChangeAfter(afterVersion))) {
+                || (afterVersion != state.getApplied().getAppliedVersion()
+                        && !tail.hasResidentChangeAfter(afterVersion))) {
             return null;
         }
         try {
-            return readFeedBatch(fetch);
+            return readFeedBatch(fetch, reader);
         } catch (RpcException | DiskException _) {
             return null;
         }
     }
 
-    private FetchChangesResponse readFeedBatch(FetchChangesRequest request) {
-        FetchChangesResponse response = FeedBatch.readBatch(state, tail, request)
+    TailReader createTailReader() {
+        return new TailReader(tail);
+    }
+
+    private FetchChangesResponse readFeedBatch(FetchChangesRequest request, TailReader reader) {
+        FetchChangesResponse response = FeedBatch.readBatch(state, reader, request)
                 .addAllMemberAddresses(group.getMembership().listAddresses())
                 .build();
         context.getMetrics().recordFeedBatch(response);

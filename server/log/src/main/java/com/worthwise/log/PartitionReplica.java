@@ -6,6 +6,7 @@ import com.worthwise.consensus.RepairSource;
 import com.worthwise.consensus.ReplicaStatus;
 import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.StateMachine.ReplayConflict;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.log.copy.CopyPlan;
 import com.worthwise.log.erasure.RowPurger;
 import com.worthwise.log.feed.ChangeTail;
@@ -19,6 +20,7 @@ import com.worthwise.log.repair.CopyRepair;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.repair.TextStoreCopies;
 import com.worthwise.log.rows.AppliedState;
+import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.log.state.VersionMapLoader;
@@ -29,7 +31,6 @@ import com.worthwise.log.write.LogClock;
 import com.worthwise.log.write.WriteStatistics;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
@@ -68,7 +69,7 @@ final class PartitionReplica implements StateMachine {
     private final Database database;
     private final PartitionState state;
     private final LogClock logClock;
-    private final ChangeTail tail = new ChangeTail();
+    private final ChangeTail tail;
     private final StateWaiters waiters;
     private final PartitionReads reads;
     private final RowPurger purger;
@@ -81,7 +82,11 @@ final class PartitionReplica implements StateMachine {
     private volatile long sizeBytes;
     private boolean purgeScheduled;
     private boolean recoveredRangeRecorded;
-    private int commandBytes;
+
+    /** The command that is being applied, and its outcomes. */
+    private ByteString commandBytes = ByteString.EMPTY;
+
+    private WriteOutcomes commandOutcomes = WriteOutcomes.getDefaultInstance();
     private long backlogVersion;
     private @Nullable VersionMapLoader versionMapLoader;
     private boolean repairUnflushed;
@@ -90,6 +95,7 @@ final class PartitionReplica implements StateMachine {
         this.context = context;
         this.group = group;
         this.database = database;
+        tail = new ChangeTail(group::readCommands);
         versionMap = context.createVersionMap();
         state = new PartitionState(group.getGroupId(), database, versionMap, new StateListener());
         versionMapWriter = new VersionMapWriter(database, state, versionMap, VERSION_MAP_STEP_BYTES);
@@ -196,12 +202,18 @@ final class PartitionReplica implements StateMachine {
     @Override
     public Object applyCommand(long index, ByteString bytes) {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
-        commandBytes = bytes.size();
+        commandBytes = bytes;
+        commandOutcomes = command.getOutcomes();
+        if (command.hasHistoryVersion()) {
+            tail.setHistoryVersion(command.getHistoryVersion());
+        }
         logClock.setLingerFactor(command.getLingerFactor());
         backlogVersion = Math.max(backlogVersion, command.getBacklogVersion());
         Object result = command.hasRestore()
                 ? applyRestoreStep(index, command)
                 : command.hasChange() ? applyChange(index, command) : WriteCommands.applyCommand(state, index, command);
+        commandBytes = ByteString.EMPTY;
+        commandOutcomes = WriteOutcomes.getDefaultInstance();
         if (!recoveredRangeRecorded && getPartition().getEpoch() != 0 && group.isApplyingNewEntry()) {
             recoveredRangeRecorded = true;
             context.addRecoveredRange(group.getGroupId(), getPartition().getRange());
@@ -212,6 +224,11 @@ final class PartitionReplica implements StateMachine {
         tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
         waiters.releaseWaiters();
         return result;
+    }
+
+    @Override
+    public @Nullable RecordLocation findOldestNeededCommand() {
+        return tail.findOldestLocation();
     }
 
     @Override
@@ -380,7 +397,7 @@ final class PartitionReplica implements StateMachine {
     }
 
     private LeaderWriter createWriter() {
-        return new LeaderWriter(context.getWriteContext(), group, state, logClock);
+        return new LeaderWriter(context.getWriteContext(), group, state, logClock, tail.getHistoryVersion());
     }
 
     private Object applyRestoreStep(long index, LogCommand command) {
@@ -478,15 +495,25 @@ final class PartitionReplica implements StateMachine {
         }
 
         @Override
-        public void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes) {
-            tail.appendChanges(
-                    afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), changes, commandBytes);
-            tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
+        @SuppressWarnings("ReferenceEquality") // The outcomes of a salvaged or legacy command are evaluated here.
+        public void onVersionsAssigned(long afterVersion, PositionRow position, WriteOutcomes outcomes) {
+            boolean stored = outcomes == commandOutcomes && outcomes.getChangesCount() > 0;
+            tail.appendCommand(
+                    afterVersion,
+                    position.getAppliedVersion(),
+                    position.getLogTimeMillis(),
+                    stored
+                            ? commandBytes
+                            : LogCommand.newBuilder()
+                                    .setOutcomes(outcomes)
+                                    .build()
+                                    .toByteString(),
+                    stored ? group.findAppliedLocation() : null);
             LeaderWriter current = writer;
             if (current != null) {
-                current.recordWrites(changes);
+                Changes.decodeChanges(outcomes, current::recordWrites);
             } else {
-                context.getLeaderWarmUp().offerChanges(state, changes);
+                context.getLeaderWarmUp().offerChanges(state, outcomes);
             }
         }
 

@@ -55,6 +55,7 @@ final class LogCluster {
     private final SimulatedNode client;
     private final PartitionRouter router;
     private final Map<String, LogService> servicesByAddress = new TreeMap<>();
+    private final Map<String, RaftHost> raftHostsByAddress = new TreeMap<>();
     private final Map<String, HeartbeatRequest> heartbeatsByAddress = new TreeMap<>();
     private final Map<Long, PartitionReplicaStatus> leaderStatusesByPartition = new TreeMap<>();
 
@@ -78,9 +79,10 @@ final class LogCluster {
         NodeContext context = createContext(node);
         RegisterNodeResponse registration =
                 RegisterNodeResponse.newBuilder().setNodeEpoch(1).build();
-        LogService service = new LogService(
-                context,
-                new RaftHost(node, context.fileTransfers(), _ -> CompletableFuture.completedFuture(registration)));
+        RaftHost raftHost =
+                new RaftHost(node, context.fileTransfers(), _ -> CompletableFuture.completedFuture(registration));
+        raftHostsByAddress.put(address, raftHost);
+        LogService service = new LogService(context, raftHost);
         servicesByAddress.put(address, service);
         service.start();
         context.controllerLink().start();
@@ -93,6 +95,10 @@ final class LogCluster {
 
     SimulatedNode getNode(String address) {
         return simulation.findRunningNode(address);
+    }
+
+    RaftHost getRaftHost(String address) {
+        return raftHostsByAddress.get(address);
     }
 
     LogService getService(String address) {

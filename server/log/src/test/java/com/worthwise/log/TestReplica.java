@@ -10,6 +10,7 @@ import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.evaluation.WriteTransaction;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.FeedBatch;
+import com.worthwise.log.feed.TailReader;
 import com.worthwise.log.legacy.LegacyWrites;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
@@ -62,7 +63,7 @@ final class TestReplica implements PartitionState.Listener {
     private final Disk disk;
     private final long partitionId;
     final Database database;
-    final ChangeTail tail = new ChangeTail();
+    final ChangeTail tail = new ChangeTail(_ -> List.of());
     PartitionState state;
     final VersionMap versionMap = new VersionMap(new WorkspaceBudget(1 << 20));
     TestReplica child;
@@ -221,7 +222,7 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     FetchChangesResponse fetch(FetchChangesRequest.Builder request) {
-        return FeedBatch.readBatch(state, tail, request.build()).build();
+        return FeedBatch.readBatch(state, new TailReader(tail), request.build()).build();
     }
 
     <R> R read(Function<PartitionReader, R> query) {
@@ -293,8 +294,13 @@ final class TestReplica implements PartitionState.Listener {
     }
 
     @Override
-    public void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes) {
-        tail.appendChanges(afterVersion, position.getAppliedVersion(), position.getLogTimeMillis(), changes, 0);
+    public void onVersionsAssigned(long afterVersion, PositionRow position, WriteOutcomes outcomes) {
+        tail.appendCommand(
+                afterVersion,
+                position.getAppliedVersion(),
+                position.getLogTimeMillis(),
+                LogCommand.newBuilder().setOutcomes(outcomes).build().toByteString(),
+                null);
     }
 
     @Override

@@ -8,6 +8,8 @@ import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.copy.BackupSnapshot;
 import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.message.CopyBatch;
+import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.write.WriteMemory;
@@ -231,10 +233,12 @@ final class TextDeltaTest {
 
     @Test
     void warmUpRunsOneRoundAtATimeWritesNothingAndEnds() {
-        replica.write(encodePut(BASE + " edit"));
-        Change change = replica.read(reader -> PartitionQueries.getDocument(reader, KEY))
-                .getDocument();
-        List<Change> changes = Collections.nCopies(8, change);
+        LogCommand command = replica.evaluateWrite(replica.prepareWrite(List.of(encodePut(BASE + " edit"))))
+                .command();
+        replica.applyCommand(command);
+        WriteOutcomes changes = WriteOutcomes.newBuilder()
+                .addAllChanges(Collections.nCopies(8, command.getOutcomes().getChanges(0)))
+                .build();
         Object expectedRows = replica.dumpRows();
         List<Runnable> tasks = new ArrayList<>();
         LeaderWarmUp warmUp = new LeaderWarmUp(tasks::add, new SystemClock());

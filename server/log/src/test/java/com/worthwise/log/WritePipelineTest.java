@@ -374,6 +374,7 @@ final class WritePipelineTest {
                 new WriteMemory(Long.MAX_VALUE),
                 0,
                 new LogMetrics(new SimpleMeterRegistry(), () -> 0, () -> 0));
-        return new LeaderWriter(context, group, leader.state, new LogClock(node.getClock(), Duration.ZERO));
+        return new LeaderWriter(
+                context, group, leader.state, new LogClock(node.getClock(), Duration.ZERO), Long.MAX_VALUE);
     }
 }

@@ -23,7 +23,7 @@ public final class ClusterSettings {
             150,
             1,
             1_000_000,
-            "Time that the store replicas of a node, or its log replicas, spend on the backlog of an outage, as a percentage of one thread. New writes do not count. A higher value restores redundancy sooner, and slows requests meanwhile.");
+            "Time that the store replicas of a node, or its log replicas, spend on the backlog of an outage, as a percentage of one thread. New writes do not count. Unless it is set, store replicas also use the idle CPU. A higher value restores redundancy sooner, and slows requests meanwhile.");
 
     public static final Setting<Duration> ERASURE_MAX_DELAY = Setting.ofDuration(
             "erasure.max_delay",

@@ -37,8 +37,10 @@ final class CopySource {
         int previousTerm = content.getTermAt(previousIndex);
         FetchLogResponse.Builder batch = FetchLogResponse.newBuilder().setTerm(content.getTerm());
         int targetTerm = content.getTermAt(request.getTarget().getIndex());
-        // A snapshot covers the target also if another entry was committed at its index.
+        // A snapshot covers the target also if another entry was committed at its index. The receiver holds
+        // all entries on its heap until it applies them, so it gets no spilled ones.
         if (previousTerm == LogContent.UNKNOWN_TERM
+                || previousIndex < content.getSpilledIndex()
                 || targetTerm != request.getTarget().getTerm()) {
             batch.setSnapshot(content.getSnapshot());
         } else if (previousTerm == request.getPrevious().getTerm()) {

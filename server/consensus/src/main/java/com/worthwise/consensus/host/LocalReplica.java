@@ -40,6 +40,7 @@ import com.worthwise.consensus.state.ReplicaFiles;
 import com.worthwise.consensus.state.ReplicaScrubber;
 import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.consensus.wal.Positions;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
@@ -458,6 +459,18 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     @Override
+    public @Nullable RecordLocation findAppliedLocation() {
+        return getLifecycle().findAppliedLocation();
+    }
+
+    @Override
+    public List<ByteString> readCommands(List<RecordLocation> locations) {
+        return context.host().wal.readEntries(locations).stream()
+                .map(Entry::getCommand)
+                .toList();
+    }
+
+    @Override
     public boolean isApplyingNewEntry() {
         return getLifecycle().isApplyingNewEntry();
     }
@@ -485,6 +498,7 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     private void maintainDatabase() {
+        context.log().pinHistory(Objects.requireNonNull(stateMachine).findOldestNeededCommand());
         if (!isServing()) {
             return;
         }

@@ -34,6 +34,7 @@ import com.worthwise.consensus.restart.RestartRule;
 import com.worthwise.consensus.state.Checkpointer;
 import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.consensus.wal.Positions;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.rpc.RpcException;
@@ -517,6 +518,11 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         if (statusOutdated || publishedRole != contacts.getRole()) {
             publishStatus();
         }
+    }
+
+    @Nullable
+    RecordLocation findAppliedLocation() {
+        return content.findLocation(applyingIndex);
     }
 
     private void maintainEngine(RaftEngine current, long nowMillis) {

@@ -94,11 +94,18 @@ final class AppendSender {
         }
         List<Entry> entries = List.of();
         // A follower that is paused or down gets probes only, so that no batches pile up in its connection.
-        if (entryCount > 0 && contacts.isFollowerResponsive(follower.getAddress())) {
+        if (entryCount > 0
+                && firstIndex >= content.getFirstIndex()
+                && contacts.isFollowerResponsive(follower.getAddress())) {
             if (firstIndex == sent.largeBatchFirstIndex && nowMillis < sent.resendMillis) {
                 return true;
             }
-            entries = content.listEntries(firstIndex, firstIndex + entryCount - 1, Replication.MAX_BATCH_BYTES);
+            entries = context.log().readEntries(firstIndex, firstIndex + entryCount - 1, Replication.MAX_BATCH_BYTES);
+        }
+        if (entryCount > 0 && firstIndex < content.getFirstIndex()) {
+            // The WAL no longer had the spilled entries, which MicroRaft's log lists until its next snapshot.
+            MicroRaftMessages.startAtSnapshot(request, content.getSnapshot().getPosition(), content.getFirstIndex());
+            firstIndex = content.getSnapshotIndex() + 1;
         }
         int batchBytes = 0;
         for (Entry entry : entries) {

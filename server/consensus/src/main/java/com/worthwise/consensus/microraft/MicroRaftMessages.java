@@ -2,6 +2,7 @@ package com.worthwise.consensus.microraft;
 
 import static com.worthwise.consensus.microraft.MicroRaftModels.FACTORY;
 
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.wal.Positions;
 import io.microraft.RaftEndpoint;
@@ -35,11 +36,10 @@ final class MicroRaftMessages {
                         .setCommitIndex(request.getCommitIndex())
                         .setFlowSequence(request.getFlowControlSequenceNumber()));
             case InstallSnapshotRequest request ->
-                envelope.setAppendRequest(RaftEnvelope.AppendRequest.newBuilder()
-                        .setPrevious(Positions.createPosition(request.getSnapshotTerm(), request.getSnapshotIndex()))
-                        .setCommitIndex(request.getSnapshotIndex())
-                        .setFlowSequence(request.getFlowControlSequenceNumber())
-                        .setLowestPreviousIndex(Math.min(firstIndex, request.getSnapshotIndex())));
+                envelope.setAppendRequest(startAtSnapshot(
+                        RaftEnvelope.AppendRequest.newBuilder().setFlowSequence(request.getFlowControlSequenceNumber()),
+                        Positions.createPosition(request.getSnapshotTerm(), request.getSnapshotIndex()),
+                        firstIndex));
             case AppendEntriesSuccessResponse response ->
                 envelope.setAppendSuccess(RaftEnvelope.AppendSuccess.newBuilder()
                         .setLastIndex(response.getLastLogIndex())
@@ -59,6 +59,14 @@ final class MicroRaftMessages {
             case VoteResponse response -> envelope.setVoteGranted(response.isGranted());
             default -> throw new IllegalArgumentException("unexpected Raft message: " + message.getClass());
         };
+    }
+
+    /** Makes {@code request} follow {@code snapshot}, for a log that retains the entries from {@code firstIndex}. */
+    static RaftEnvelope.AppendRequest.Builder startAtSnapshot(
+            RaftEnvelope.AppendRequest.Builder request, LogPosition snapshot, long firstIndex) {
+        return request.setPrevious(snapshot)
+                .setCommitIndex(snapshot.getIndex())
+                .setLowestPreviousIndex(Math.min(firstIndex, snapshot.getIndex()));
     }
 
     static RaftMessage toMessage(RaftEnvelope envelope) {

@@ -21,6 +21,8 @@ import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts members, entries and snapshots to and from MicroRaft's types.
@@ -44,6 +46,21 @@ final class MicroRaftModels {
         }
     }
 
+    /** Carries a command until it is stored. MicroRaft's log keeps the operation, and must not retain a spilled command. */
+    static final class CommandOperation {
+        private @Nullable ByteString command;
+
+        CommandOperation(ByteString command) {
+            this.command = command;
+        }
+
+        ByteString takeCommand() {
+            ByteString taken = Objects.requireNonNull(command, "the command was already stored");
+            command = null;
+            return taken;
+        }
+    }
+
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
     static final Endpoint SILENT_VOTER = new Endpoint(0, "");
     static final Object NEW_TERM_OPERATION = new Object();
@@ -58,7 +75,7 @@ final class MicroRaftModels {
         List<LogEntry> converted = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
             Object operation = switch (entry.getKindCase()) {
-                case COMMAND -> entry.getCommand();
+                case COMMAND -> new CommandOperation(entry.getCommand());
                 case MEMBERSHIP -> toOperation(entry.getMembership());
                 case FENCE -> entry.getFence();
                 case KIND_NOT_SET -> NEW_TERM_OPERATION;
@@ -74,8 +91,8 @@ final class MicroRaftModels {
 
     static Entry toEntry(LogEntry logEntry) {
         Entry.Builder entry = Entry.newBuilder().setTerm(logEntry.getTerm()).setIndex(logEntry.getIndex());
-        if (logEntry.getOperation() instanceof ByteString command) {
-            entry.setCommand(command);
+        if (logEntry.getOperation() instanceof CommandOperation operation) {
+            entry.setCommand(operation.takeCommand());
         } else if (logEntry.getOperation() instanceof Fence fence) {
             entry.setFence(fence);
         } else if (logEntry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
@@ -115,6 +132,12 @@ final class MicroRaftModels {
         MembershipRecord membership = content.getSnapshot().getMembership();
         // A vote from before this node was built is never granted again, so whom it went to does not matter.
         RaftEndpoint votedFor = log.getVotedReplicaId() == 0 ? null : toEndpoint(self);
+        List<LogEntry> entries = toLogEntries(content.listEntriesAfter(content.getSnapshotIndex()));
+        for (LogEntry entry : entries) {
+            if (entry.getOperation() instanceof CommandOperation operation) {
+                operation.takeCommand();
+            }
+        }
         return new RestoredRaftState(
                 FACTORY.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(toEndpoint(self))
@@ -126,7 +149,7 @@ final class MicroRaftModels {
                         .setVotedFor(votedFor)
                         .build(),
                 toSnapshotEntry(content.getSnapshot()),
-                toLogEntries(content.listEntriesAfter(content.getSnapshotIndex())));
+                entries);
     }
 
     private static RaftGroupMembersView toView(MembershipRecord membership, long logIndex) {

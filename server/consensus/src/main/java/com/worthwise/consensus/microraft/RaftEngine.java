@@ -173,7 +173,7 @@ public final class RaftEngine {
 
     /** Appends {@code command} at the index after the last, inside a task. Returns false if MicroRaft refuses. */
     public boolean appendCommand(ByteString command) {
-        return appendOperation(command);
+        return appendOperation(new MicroRaftModels.CommandOperation(command));
     }
 
     /** Like {@link #appendCommand}. The position of {@code membership} is ignored. */
@@ -383,7 +383,7 @@ public final class RaftEngine {
     }
 
     /**
-     * Bounds the retained entries by count and bytes. It also takes the snapshot that MicroRaft would take at each
+     * Bounds the retained entries by count, and their heap by spilling. It also takes the snapshot that MicroRaft would take at each
      * multiple of the interval, because that one can move the start of the log back over discarded entries.
      */
     private void enforceLogBounds(long appliedIndex) {
@@ -392,14 +392,16 @@ public final class RaftEngine {
         if (appliedIndex - discardedIndex > snapshotInterval / 2) {
             discardedIndex = appliedIndex - snapshotInterval / 4;
         }
+        long spilledIndex = content.getSpilledIndex();
         if (host.retainedBytes.get() > host.maxRetainedBytes) {
             long shareBytes = host.maxRetainedBytes / Math.max(1, host.replicaCount.getAsInt());
             if (content.getRetainedBytes() > shareBytes) {
-                long keptBytes = content.getRetainedBytes() * 3 / 4;
-                discardedIndex = Math.clamp(content.findIndexToDiscard(keptBytes), discardedIndex, appliedIndex);
+                discardedIndex = Math.max(discardedIndex, content.spillEntries(appliedIndex, shareBytes / 2));
             }
         }
-        if (discardedIndex >= content.getFirstIndex() || appliedIndex % snapshotInterval == 0) {
+        if (discardedIndex >= content.getFirstIndex()
+                || content.getSpilledIndex() > spilledIndex
+                || appliedIndex % snapshotInterval == 0) {
             compactLogs(appliedIndex, discardedIndex);
         }
     }

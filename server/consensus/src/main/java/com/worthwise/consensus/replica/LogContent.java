@@ -8,17 +8,20 @@ import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.consensus.wal.Positions;
+import com.worthwise.consensus.wal.RecordLocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log of one replica in memory: a snapshot, consecutive entries, the term and the commit index. Entries at or before
- * the snapshot can remain, for lagging replicas. Confined to the replica's event loop, except for {@link #getTerm}
+ * the snapshot can remain, for lagging replicas. The oldest of those can be spilled: only the WAL has their commands. Confined to the replica's event loop, except for {@link #getTerm}
  * and {@link #getCommitIndex}.
  */
 public final class LogContent {
@@ -30,6 +33,10 @@ public final class LogContent {
 
     private final AtomicLong nodeRetainedBytes;
     private final List<Entry> entries = new ArrayList<>();
+    /** One for each entry. It is null for an entry that was replayed. */
+    private final List<@Nullable RecordLocation> locations = new ArrayList<>();
+
+    private int spilledCount;
     private final NavigableMap<Long, MembershipRecord> membershipsAfterSnapshot = new TreeMap<>();
     private final NavigableMap<Long, Fence> fencesAfterSnapshot = new TreeMap<>();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
@@ -41,8 +48,12 @@ public final class LogContent {
         this.nodeRetainedBytes = nodeRetainedBytes;
     }
 
-    /** Applies a record that is being appended to the WAL or replayed from it. */
+    /** Applies a record that is being replayed from the WAL. */
     public void applyRecord(WalRecord record) {
+        applyRecord(record, null);
+    }
+
+    void applyRecord(WalRecord record, @Nullable RecordLocation location) {
         if (record.hasHardState()) {
             term = Math.max(term, record.getHardState().getTerm());
             raiseCommitIndex(record.getHardState().getCommitIndex());
@@ -54,7 +65,7 @@ public final class LogContent {
             compactLog(record.getSnapshot(), record.getSnapshot().getPosition().getIndex());
         }
         if (record.hasEntry()) {
-            insertEntry(record.getEntry());
+            insertEntry(record.getEntry(), location);
         }
     }
 
@@ -134,7 +145,7 @@ public final class LogContent {
             return snapshot.getPosition().getTerm();
         }
         return index >= getFirstIndex() && index <= getLastIndex()
-                ? getEntry(index).getTerm()
+                ? entries.get(getOffset(index)).getTerm()
                 : UNKNOWN_TERM;
     }
 
@@ -143,8 +154,68 @@ public final class LogContent {
         return position.getIndex() <= getSnapshotIndex() || getTermAt(position.getIndex()) == position.getTerm();
     }
 
+    /** Returns the entry at {@code index}, which must not be spilled. */
     public Entry getEntry(long index) {
-        return entries.get(Math.toIntExact(index - getFirstIndex()));
+        if (index <= getSpilledIndex()) {
+            throw new IllegalStateException(
+                    "the entry is not on the heap: index=" + index + " spilledIndex=" + getSpilledIndex());
+        }
+        return entries.get(getOffset(index));
+    }
+
+    public @Nullable RecordLocation findLocation(long index) {
+        return locations.get(getOffset(index));
+    }
+
+    /** Returns the index that precedes the first entry whose command is on the heap. */
+    public long getSpilledIndex() {
+        return getFirstIndex() - 1 + spilledCount;
+    }
+
+    /**
+     * Frees the commands through {@code lastIndex} that the WAL has written. Returns the index through which entries must be
+     * discarded, because they cannot be spilled or so that the spilled ones take at most {@code maxSpilledBytes} of heap. The snapshot
+     * must then move to {@code lastIndex}.
+     */
+    public long spillEntries(long lastIndex, long maxSpilledBytes) {
+        long discardedIndex = getFirstIndex() - 1;
+        for (; getSpilledIndex() < lastIndex; spilledCount++) {
+            RecordLocation location = locations.get(spilledCount);
+            Entry entry = entries.get(spilledCount);
+            if (location == null) {
+                discardedIndex = entry.getIndex();
+            } else if (!location.isWritten()) {
+                break;
+            }
+            Entry spilled = entry.toBuilder().clearCommand().build();
+            entries.set(spilledCount, spilled);
+            addRetainedBytes(estimateHeapBytes(spilled) - estimateHeapBytes(entry));
+        }
+        return Math.max(discardedIndex, getSpilledIndex() - maxSpilledBytes / ENTRY_OVERHEAD_BYTES);
+    }
+
+    /** Returns the locations of the spilled entries in [{@code firstIndex}, {@code lastIndex}] that fit {@code maxBytes}, at least one. */
+    List<RecordLocation> listSpilledLocations(long firstIndex, long lastIndex, long maxBytes) {
+        List<RecordLocation> selected = new ArrayList<>();
+        long totalBytes = 0;
+        for (long index = firstIndex; index <= Math.min(lastIndex, getSpilledIndex()); index++) {
+            RecordLocation location = Objects.requireNonNull(findLocation(index));
+            totalBytes += location.getFrameBytes();
+            if (totalBytes > maxBytes && !selected.isEmpty()) {
+                break;
+            }
+            selected.add(location);
+        }
+        return selected;
+    }
+
+    @Nullable
+    RecordLocation findOldestLocation() {
+        return locations.stream().filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
+    private int getOffset(long index) {
+        return Math.toIntExact(index - getFirstIndex());
     }
 
     /** Copies the entries in [{@code firstIndex}, {@code lastIndex}] that fit into {@code maxBytes}, at least one. */
@@ -164,17 +235,6 @@ public final class LogContent {
 
     public List<Entry> listEntriesAfter(long index) {
         return listEntries(index + 1, getLastIndex(), Long.MAX_VALUE);
-    }
-
-    /** Returns the lowest index through which entries must be discarded so that at most {@code maxBytes} remain. */
-    public long findIndexToDiscard(long maxBytes) {
-        long index = getFirstIndex() - 1;
-        long remainingBytes = retainedBytes;
-        while (remainingBytes > maxBytes) {
-            index++;
-            remainingBytes -= estimateHeapBytes(getEntry(index));
-        }
-        return index;
     }
 
     /** Returns the membership in effect at {@code index}, which is not before the snapshot. */
@@ -233,7 +293,7 @@ public final class LogContent {
                 Fences.getFencedEpoch(laterFences, replicaId));
     }
 
-    private void insertEntry(Entry entry) {
+    private void insertEntry(Entry entry, @Nullable RecordLocation location) {
         long index = entry.getIndex();
         if (index <= getSnapshotIndex() || getTermAt(index) == entry.getTerm()) {
             return;
@@ -247,6 +307,7 @@ public final class LogContent {
             fencesAfterSnapshot.tailMap(index, true).clear();
         }
         entries.add(entry);
+        locations.add(location);
         addRetainedBytes(estimateHeapBytes(entry));
         if (entry.hasMembership()) {
             membershipsAfterSnapshot.put(index, entry.getMembership());
@@ -262,6 +323,8 @@ public final class LogContent {
             removedBytes += estimateHeapBytes(entry);
         }
         removed.clear();
+        locations.subList(startOffset, endOffset).clear();
+        spilledCount -= Math.max(0, Math.min(spilledCount, endOffset) - startOffset);
         addRetainedBytes(-removedBytes);
     }
 

@@ -5,12 +5,15 @@ import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.SnapshotManifest;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.consensus.wal.Positions;
+import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.consensus.wal.SalvagedLog;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ public final class ReplicaLog {
     public record Checkpoint(SnapshotManifest snapshot, long segmentNumber) {}
 
     private record UnsyncedEntry(long index, long sequence) {}
+
+    /** Bounds the time for which one read blocks the event loop. */
+    private static final int MAX_READ_BYTES = 1 << 20;
 
     private final WriteAheadLog wal;
     private final long logId;
@@ -196,6 +202,31 @@ public final class ReplicaLog {
         appendRecord(WalRecord.newBuilder().setSnapshot(snapshot));
     }
 
+    /**
+     * Like {@link LogContent#listEntries}, and blocks while it reads spilled entries from the WAL. If the first is unreadable, it discards
+     * the spilled entries and returns none.
+     */
+    public List<Entry> readEntries(long firstIndex, long lastIndex, long maxBytes) {
+        if (firstIndex > content.getSpilledIndex()) {
+            return content.listEntries(firstIndex, lastIndex, maxBytes);
+        }
+        List<Entry> entries = wal.readEntries(
+                content.listSpilledLocations(firstIndex, lastIndex, Math.min(maxBytes, MAX_READ_BYTES)));
+        if (entries.isEmpty()) {
+            content.compactLog(content.getSnapshot(), content.getSpilledIndex());
+        }
+        return entries;
+    }
+
+    /** Keeps the retained entries readable in the WAL, and those from {@code oldestCommand} on. */
+    public void pinHistory(@Nullable RecordLocation oldestCommand) {
+        wal.setHistoryPin(
+                logId,
+                Stream.of(content.findOldestLocation(), oldestCommand)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
     /** Returns the index through which the entries are durable. */
     public long getDurableIndex() {
         forgetSyncedEntries();
@@ -302,8 +333,9 @@ public final class ReplicaLog {
 
     private void appendRecord(WalRecord.Builder builder) {
         WalRecord record = builder.setLogId(logId).build();
-        content.applyRecord(record);
-        lastSequence = wal.appendRecord(record, content.getLastPosition());
+        RecordLocation location = record.hasEntry() ? new RecordLocation() : null;
+        content.applyRecord(record, location);
+        lastSequence = wal.appendRecord(record, content.getLastPosition(), location);
     }
 
     private void forgetSyncedEntries() {

@@ -8,13 +8,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The consecutively numbered segment files. Not thread-safe. A reclaimed file is reused, because fdatasync is faster
- * when it overwrites allocated blocks than when it must also record a new file size.
+ * when it overwrites allocated blocks than when it must also record a new file size. Until then it can be history: no
+ * start replays it, but {@link #reader} still reads it.
  */
 final class SegmentDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentDirectory.class);
@@ -28,6 +31,8 @@ final class SegmentDirectory {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES + DiskFile.BLOCK_BYTES)
             .alignedSlice(DiskFile.BLOCK_BYTES)
             .slice(0, BUFFER_BYTES);
+    final SegmentReader reader;
+    private final NavigableSet<Long> historyNumbers = new TreeSet<>();
     private final Deque<String> sparePaths = new ArrayDeque<>();
     private long firstNumber = 1;
     private long lastNumber;
@@ -37,6 +42,7 @@ final class SegmentDirectory {
         this.disk = disk;
         this.manifest = manifest;
         this.maxSpareCount = maxSpareCount;
+        reader = new SegmentReader(disk, manifest);
     }
 
     long getFirstNumber() {
@@ -124,21 +130,34 @@ final class SegmentDirectory {
         }
         SegmentFile segment = openSegment(lastNumber);
         segment.writeHeader();
+        reader.addSegment(lastNumber, formatPath(SEGMENT_DIRECTORY, lastNumber));
         return segment;
     }
 
-    /** Deletes the spare files and excludes the existing segments from reuse, since a reused file keeps old frames. */
+    /** Deletes the history and the spare files, and excludes the existing segments from reuse, since a reused file keeps old frames. */
     void preventReuse() {
         minReusableNumber = lastNumber + 1;
+        reclaimHistoryBefore(minReusableNumber);
         while (!sparePaths.isEmpty()) {
             disk.deletePath(sparePaths.remove());
         }
     }
 
-    void reclaimSegmentsBefore(long number) {
+    /** Retires the segments before {@code number}, and keeps those from {@code firstHistoryNumber} on as history. */
+    void reclaimSegmentsBefore(long number, long firstHistoryNumber) {
         for (; firstNumber < number; firstNumber++) {
-            String sparePath = retireSegment(firstNumber);
-            if (sparePaths.size() < maxSpareCount && firstNumber >= minReusableNumber) {
+            retireSegment(firstNumber);
+            historyNumbers.add(firstNumber);
+        }
+        reclaimHistoryBefore(Math.max(firstHistoryNumber, minReusableNumber));
+    }
+
+    private void reclaimHistoryBefore(long firstKeptNumber) {
+        while (!historyNumbers.isEmpty() && historyNumbers.first() < firstKeptNumber) {
+            long number = historyNumbers.removeFirst();
+            reader.removeSegment(number);
+            String sparePath = formatPath(SPARE_DIRECTORY, number);
+            if (sparePaths.size() < maxSpareCount && number >= minReusableNumber) {
                 sparePaths.add(sparePath);
             } else {
                 disk.deletePath(sparePath);
@@ -206,7 +225,7 @@ final class SegmentDirectory {
     /** Renames rather than deletes, since only a rename is durable, and a segment that reappears would leave a gap. */
     private String retireSegment(long number) {
         String sparePath = formatPath(SPARE_DIRECTORY, number);
-        disk.renamePath(formatPath(SEGMENT_DIRECTORY, number), sparePath);
+        reader.renameSegment(number, formatPath(SEGMENT_DIRECTORY, number), sparePath);
         return sparePath;
     }
 

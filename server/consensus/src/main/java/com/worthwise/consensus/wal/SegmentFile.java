@@ -241,11 +241,31 @@ final class SegmentFile implements AutoCloseable {
         return true;
     }
 
+    /** Returns null unless {@code frame} is one valid frame of a segment with {@code salt}. */
+    static @Nullable WalRecord parseFrame(byte[] frame, int salt) {
+        int length = frame.length - FRAME_HEADER_BYTES;
+        CRC32C payloadChecksum = new CRC32C();
+        payloadChecksum.update(frame, FRAME_HEADER_BYTES, length);
+        ByteBuffer header = ByteBuffer.wrap(frame);
+        try {
+            return header.getInt() == length && header.getInt() == ((int) payloadChecksum.getValue() ^ length ^ salt)
+                    ? parsePayload(frame, FRAME_HEADER_BYTES)
+                    : null;
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    private static WalRecord parsePayload(byte[] bytes, int offset) throws IOException {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset)
+                .newCodedInput();
+        input.enableAliasing(true);
+        return WalRecord.parseFrom(input);
+    }
+
     private WalRecord parseRecord(byte[] payload) {
         try {
-            CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
-            input.enableAliasing(true);
-            return WalRecord.parseFrom(input);
+            return parsePayload(payload, 0);
         } catch (IOException e) {
             throw new DiskException(
                     DiskException.Kind.UNSUPPORTED_FORMAT,

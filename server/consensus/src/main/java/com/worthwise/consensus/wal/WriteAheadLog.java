@@ -1,6 +1,7 @@
 package com.worthwise.consensus.wal;
 
 import com.worthwise.consensus.message.DiskStatus;
+import com.worthwise.consensus.message.Entry;
 import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.WalRecord;
 import com.worthwise.runtime.EventLoop;
@@ -31,10 +32,13 @@ import org.slf4j.LoggerFactory;
  * records, writes them, and syncs the segment and then the manifest. Any disk failure halts the node, since after a failed fsync the content
  * of the file is unknown.
  *
- * <p>Each log pins the oldest segment that it needs, and segments before every pin are reclaimed.
+ * <p>Each log pins the oldest segment that it needs, and segments before every pin are reclaimed. A history
+ * pin keeps reclaimed segments readable for late followers, as far as the disk has space and until an erasure.
  */
 public final class WriteAheadLog {
     private record Waiter(long sequence, Runnable callback) {}
+
+    private record QueuedRecord(WalRecord record, @Nullable RecordLocation location) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int SEGMENTS_PER_CHECKPOINT = 8;
@@ -43,6 +47,11 @@ public final class WriteAheadLog {
     private static final int STATE_BYTES_PER_WAL_BYTE = 6;
     private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long MAX_RESERVED_DISK_BYTES = 512 << 20;
+
+    private static final long MAX_HISTORY_BYTES = 2L << 30;
+
+    /** The history takes at most this share of the free space beyond {@link #MAX_HISTORY_BYTES}. */
+    private static final int HISTORY_SPACE_DIVISOR = 4;
 
     private static final int MAX_SMALL_COMMAND_BYTES = 256 << 10;
 
@@ -62,6 +71,8 @@ public final class WriteAheadLog {
     private final boolean intactAtStart;
     private final Map<Long, Long> pinnedSegmentsByLogId = new ConcurrentHashMap<>();
 
+    private final Map<Long, Long> historySegmentsByLogId = new ConcurrentHashMap<>();
+
     private final Object fileLock = new Object();
     private final WalManifest manifest;
     private final SegmentDirectory directory;
@@ -71,7 +82,7 @@ public final class WriteAheadLog {
 
     private final Object queueLock = new Object();
     private final List<Waiter> waiters = new ArrayList<>();
-    private List<WalRecord> queue = new ArrayList<>();
+    private List<QueuedRecord> queue = new ArrayList<>();
     private Map<Long, LogPosition> queuedPositionsByLogId = new HashMap<>();
     private long appendedSequence;
     private long queuedBytes;
@@ -155,16 +166,17 @@ public final class WriteAheadLog {
 
     /** Queues {@code record} and returns its sequence number, which starts at 1 in each process. */
     public long appendRecord(WalRecord record) {
-        return appendRecord(record, null);
+        return appendRecord(record, null, null);
     }
 
-    /** The same for a record after which its log ends at {@code last}, unless that is null. */
-    public long appendRecord(WalRecord record, @Nullable LogPosition last) {
+    /** The same for a record after which its log ends at {@code last}, unless that is null. The write fills {@code location}. */
+    public long appendRecord(WalRecord record, @Nullable LogPosition last, @Nullable RecordLocation location) {
         int recordBytes = record.getSerializedSize();
         long sequence;
         boolean schedule;
         synchronized (queueLock) {
-            queue.add(queue.isEmpty() ? record.toBuilder().setFollowsSync(true).build() : record);
+            queue.add(new QueuedRecord(
+                    queue.isEmpty() ? record.toBuilder().setFollowsSync(true).build() : record, location));
             if (last != null) {
                 queuedPositionsByLogId.put(record.getLogId(), last);
             }
@@ -215,7 +227,7 @@ public final class WriteAheadLog {
     /** Blocks the calling thread until all appended records are durable. */
     public void syncNow() {
         synchronized (fileLock) {
-            List<WalRecord> records;
+            List<QueuedRecord> records;
             Map<Long, LogPosition> positionsByLogId;
             long lastSequence;
             synchronized (queueLock) {
@@ -304,6 +316,21 @@ public final class WriteAheadLog {
 
     public void removePin(long logId) {
         pinnedSegmentsByLogId.remove(logId);
+        historySegmentsByLogId.remove(logId);
+    }
+
+    /** Asks to keep the records of {@code logId} readable from the oldest of {@code locations} on, and all future ones. */
+    public void setHistoryPin(long logId, List<RecordLocation> locations) {
+        long segmentNumber = currentSegment;
+        for (RecordLocation location : locations) {
+            segmentNumber = Math.min(segmentNumber, location.getSegmentNumber());
+        }
+        historySegmentsByLogId.put(logId, segmentNumber);
+    }
+
+    /** Blocks, and returns the entries at {@code locations} that precede the first one which is unwritten, reclaimed or damaged. */
+    public List<Entry> readEntries(List<RecordLocation> locations) {
+        return directory.reader.readEntries(locations);
     }
 
     public boolean needsCheckpoint(long logId) {
@@ -356,17 +383,26 @@ public final class WriteAheadLog {
         callbacks.forEach(Runnable::run);
     }
 
-    private void writeRecords(List<WalRecord> records, Map<Long, LogPosition> positionsByLogId) {
+    private void writeRecords(List<QueuedRecord> records, Map<Long, LogPosition> positionsByLogId) {
         long startNanos = environment.getClock().getMonotonicNanos();
         syncStartNanos = startNanos;
         try {
             if (segment.getSizeBytes() >= segmentBytes) {
                 startSegment();
             }
-            for (WalRecord record : records) {
-                segment.appendRecord(record);
+            for (QueuedRecord queued : records) {
+                long offset = segment.getSizeBytes();
+                segment.appendRecord(queued.record());
+                if (queued.location() != null) {
+                    queued.location().setFrame(offset, segment.getSizeBytes());
+                }
             }
             segment.sync();
+            for (QueuedRecord queued : records) {
+                if (queued.location() != null) {
+                    queued.location().markWritten(currentSegment);
+                }
+            }
             manifest.recordSync(currentSegment, segment.getSizeBytes(), positionsByLogId);
             // Before any acknowledgment, or damage to these records would look like a torn write after a power loss.
             manifest.syncManifest(firstSegment);
@@ -396,6 +432,13 @@ public final class WriteAheadLog {
         return Math.max(MAX_SMALL_COMMAND_BYTES, computeReservedBytes(disk) / MIN_FREE_DIVISOR);
     }
 
+    private long findFirstHistorySegment(long oldestNeeded) {
+        long maxBytes = Math.clamp(
+                (diskStatus.getFreeBytes() - MAX_HISTORY_BYTES) / HISTORY_SPACE_DIVISOR, 0, MAX_HISTORY_BYTES);
+        long pinned = historySegmentsByLogId.values().stream().reduce(oldestNeeded, Math::min);
+        return Math.max(pinned, oldestNeeded - maxBytes / Math.max(MIN_SEGMENT_BYTES, segmentBytes));
+    }
+
     private void runMaintenance() {
         diskStatus = measureDiskStatus(environment.getDisk());
         minFreeBytes = computeMinFreeBytes(environment.getDisk());
@@ -407,7 +450,7 @@ public final class WriteAheadLog {
             }
             manifest.retainLogs(pinnedSegmentsByLogId.keySet());
             manifest.syncManifest(Math.max(oldestNeeded, firstSegment));
-            directory.reclaimSegmentsBefore(oldestNeeded);
+            directory.reclaimSegmentsBefore(oldestNeeded, findFirstHistorySegment(oldestNeeded));
             firstSegment = directory.getFirstNumber();
             while (salvageDeleted && !erasuresBySegment.isEmpty() && erasuresBySegment.firstKey() <= firstSegment) {
                 erasuresBySegment.pollFirstEntry().getValue().complete(null);

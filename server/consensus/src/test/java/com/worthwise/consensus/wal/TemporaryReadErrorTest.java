@@ -99,7 +99,8 @@ final class TemporaryReadErrorTest {
         for (Entry entry : ENTRIES) {
             wal.appendRecord(
                     WalRecord.newBuilder().setLogId(LOG_ID).setEntry(entry).build(),
-                    Positions.createPosition(0, entry.getIndex()));
+                    Positions.createPosition(0, entry.getIndex()),
+                    null);
             wal.syncNow();
         }
         node.kill();

@@ -2,6 +2,7 @@ package com.worthwise.log.feed;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.query.PartitionQueries;
 import com.worthwise.log.rows.AppliedState;
@@ -17,10 +18,14 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FetchChangesRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Role;
+import java.util.List;
 
 /** Builds the answer to one feed request, with bounded work. For use by one thread. */
 public final class FeedBatch {
     private static final int MAX_SCANNED_CHANGE_COUNT = 32_768;
+
+    /** The changes of a response retain the commands that were read for it. */
+    private static final int MAX_SCANNED_BYTES = 2 << 20;
 
     private final PartitionState state;
     private final FetchChangesRequest request;
@@ -39,14 +44,14 @@ public final class FeedBatch {
 
     /** Returns the batch for {@code request}, whose {@code after_version} the replica has applied. */
     public static FetchChangesResponse.Builder readBatch(
-            PartitionState state, ChangeTail tail, FetchChangesRequest request) {
+            PartitionState state, TailReader tail, FetchChangesRequest request) {
         AppliedState applied = state.getApplied();
         applied.requireReadable();
         applied.requireRange(request.getRange());
         FeedBatch batch = new FeedBatch(state, request);
         batch.response.setSourceAppliedVersion(applied.getAppliedVersion());
         if (!request.getOmitSuperseded()) {
-            batch.addFromTail(tail, applied.getAppliedVersion());
+            batch.addFromTail(tail, applied);
         }
         if (batch.response.getThroughVersion() == applied.getAppliedVersion()) {
             batch.response.setThroughLogTimeMillis(applied.position().getLogTimeMillis());
@@ -59,29 +64,44 @@ public final class FeedBatch {
         return batch.response;
     }
 
-    private void addFromTail(ChangeTail tail, long appliedVersion) {
+    private void addFromTail(TailReader tail, AppliedState applied) {
+        // Such a request reads rows for each change, and the index has fewer changes.
+        long minLogTimeMillis = request.getIncludeText() && !request.getOmitUnchangedText()
+                ? applied.position().getLogTimeMillis() - ChangeTail.MIN_AGE_MILLIS
+                : Long.MIN_VALUE;
         int scannedCount = 0;
-        for (ChangeTail.Segment segment : tail.listSegments(request.getAfterVersion(), appliedVersion)) {
-            if (segment.afterVersion() > response.getThroughVersion() || scannedCount >= MAX_SCANNED_CHANGE_COUNT) {
+        long scannedBytes = 0;
+        for (ChangeTail.Segment segment : tail.listSegments(request.getAfterVersion(), applied.getAppliedVersion())) {
+            if (segment.afterVersion > response.getThroughVersion()
+                    || segment.logTimeMillis < minLogTimeMillis
+                    || scannedCount >= MAX_SCANNED_CHANGE_COUNT
+                    || scannedBytes >= MAX_SCANNED_BYTES) {
                 return;
             }
-            response.setThroughLogTimeMillis(segment.logTimeMillis());
-            for (Change change : segment.changes()) {
-                if (change.getVersion() > request.getAfterVersion() && isInRange(change)) {
-                    addTailChange(change);
+            TailReader.ParsedCommand command = tail.findCommand(segment, applied.getAppliedVersion());
+            if (command == null) {
+                return;
+            }
+            response.setThroughLogTimeMillis(segment.logTimeMillis);
+            List<RowChange> rows = command.listRows();
+            for (int index = 0; index < rows.size(); index++) {
+                RowChange row = rows.get(index);
+                if (row.getVersion() > request.getAfterVersion() && isInRange(row)) {
+                    addTailChange(command.getChange(index));
                     if (remainingBytes <= 0) {
-                        response.setThroughVersion(change.getVersion());
+                        response.setThroughVersion(row.getVersion());
                         return;
                     }
                 }
             }
-            response.setThroughVersion(segment.throughVersion());
-            scannedCount += segment.changes().size();
+            response.setThroughVersion(segment.throughVersion);
+            scannedCount += rows.size();
+            scannedBytes += segment.commandBytes;
         }
     }
 
-    private boolean isInRange(Change change) {
-        return change.getKind() == Change.Kind.WORKSPACE_DELETION
+    private boolean isInRange(RowChange change) {
+        return change.getRow().isEmpty()
                 ? KeyRanges.isOverlapping(Keys.getPrefixRange(change.getKey()), request.getRange())
                 : KeyRanges.containsKey(request.getRange(), change.getKey());
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.PreviousDocument;
 import com.worthwise.protocol.message.PutDocument;
@@ -14,11 +15,17 @@ import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.protocol.text.PageText;
 import com.worthwise.protocol.text.TextDeltas;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts stored rows to the messages that other roles receive. */
 public final class Changes {
+    /** Parsed, rows can take 25 times as much. */
+    private static final int MAX_DECODED_ROW_BYTES = 512 << 10;
+
     private Changes() {}
 
     /** Returns the version of the put that wrote the page of {@code row}, or 0 if it is not a live document. */
@@ -102,6 +109,24 @@ public final class Changes {
                 .setHeader(row.getHeader())
                 .addAllReaders(row.getReaders().getValuesList())
                 .setTextVersion(row.getTextVersion());
+    }
+
+    /** Passes the changes of {@code outcomes} to {@code visitor}, in lists that are never empty and have a bounded size. */
+    public static void decodeChanges(WriteOutcomes outcomes, Consumer<List<Change>> visitor) {
+        List<Change> changes = new ArrayList<>();
+        long rowBytes = 0;
+        for (RowChange change : outcomes.getChangesList()) {
+            changes.add(decodeChange(change, outcomes.getLogTimeMillis()));
+            rowBytes += change.getRow().size();
+            if (rowBytes >= MAX_DECODED_ROW_BYTES) {
+                visitor.accept(changes);
+                changes = new ArrayList<>();
+                rowBytes = 0;
+            }
+        }
+        if (!changes.isEmpty()) {
+            visitor.accept(changes);
+        }
     }
 
     /** Returns the change of the feed for {@code change}. Its key and text are slices of the entry. */

@@ -10,7 +10,6 @@ import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PositionRow;
-import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.message.WorkspaceUpdate;
 import com.worthwise.log.message.WriteOutcomes;
@@ -39,7 +38,6 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -55,9 +53,6 @@ public final class PartitionState {
     private static final long SKIPPED_VERSION_COUNT = 1L << 36;
 
     private static final long CHILD_APPLIED_INDEX = 1;
-
-    /** The listener gets the changes of about this many bytes of rows at a time. Parsed, they can take 25 times as much. */
-    private static final int MAX_DECODED_ROW_BYTES = 512 << 10;
 
     private final long partitionId;
     private final Database database;
@@ -76,7 +71,7 @@ public final class PartitionState {
         void onOutcomesAccepted(WriteOutcomes outcomes);
 
         /** Is called before {@link #getApplied} includes the versions in ({@code afterVersion}, {@code position}]. */
-        void onVersionsAssigned(long afterVersion, PositionRow position, List<Change> changes);
+        void onVersionsAssigned(long afterVersion, PositionRow position, WriteOutcomes outcomes);
 
         /** There is work for the {@code RowPurger}. */
         void onPurgeQueued();
@@ -160,36 +155,14 @@ public final class PartitionState {
         for (WorkspaceUpdate workspace : outcomes.getWorkspacesList()) {
             largestWorkspaces.offerRow(workspace.getKey(), workspace.getRow());
         }
-        publishChanges(outcomes, position);
+        if (outcomes.getPreviousVersion() < position.getAppliedVersion()) {
+            listener.onVersionsAssigned(outcomes.getPreviousVersion(), position, outcomes);
+        }
         publishState(position, applied.partition());
         if (rows.isPurgeQueued()) {
             listener.onPurgeQueued();
         }
         return true;
-    }
-
-    private void publishChanges(WriteOutcomes outcomes, PositionRow position) {
-        long afterVersion = outcomes.getPreviousVersion();
-        List<Change> changes = new ArrayList<>();
-        long rowBytes = 0;
-        for (RowChange change : outcomes.getChangesList()) {
-            changes.add(Changes.decodeChange(change, outcomes.getLogTimeMillis()));
-            rowBytes += change.getRow().size();
-            if (rowBytes >= MAX_DECODED_ROW_BYTES) {
-                listener.onVersionsAssigned(
-                        afterVersion,
-                        position.toBuilder()
-                                .setAppliedVersion(change.getVersion())
-                                .build(),
-                        changes);
-                afterVersion = change.getVersion();
-                changes = new ArrayList<>();
-                rowBytes = 0;
-            }
-        }
-        if (afterVersion < position.getAppliedVersion()) {
-            listener.onVersionsAssigned(afterVersion, position, changes);
-        }
     }
 
     private void skipVersions(PositionRow position, LogCommand command) {
@@ -220,7 +193,7 @@ public final class PartitionState {
                     child.members(),
                     childDatabase -> initializeChild(childDatabase, child.partition(), skipped));
         }
-        listener.onVersionsAssigned(afterVersion, skipped, List.of());
+        listener.onVersionsAssigned(afterVersion, skipped, WriteOutcomes.getDefaultInstance());
         storePartition(
                 result.partition(), skipped, !result.partition().getRange().equals(recovered.getRange()));
     }
@@ -236,7 +209,7 @@ public final class PartitionState {
         PositionRow skipped = position.toBuilder()
                 .setAppliedVersion(PartitionEpochs.getBaseVersion(initialize.getRecoveryCount()))
                 .build();
-        listener.onVersionsAssigned(position.getAppliedVersion(), skipped, List.of());
+        listener.onVersionsAssigned(position.getAppliedVersion(), skipped, WriteOutcomes.getDefaultInstance());
         return skipped;
     }
 

@@ -60,8 +60,9 @@ final class BacklogAdmission {
             version += reservation.operationCount;
         }
         long minVersion = state.getApplied().getAppliedVersion() - limits.maxStoreLagVersions() + 1;
-        Reservation reservation = new Reservation(
-                partitionChunkCount, version, pacedBytes, tracker.listLaggingRanges(minVersion), nowMillis);
+        List<KeyRange> laggingRanges = tracker.getReplicaLags().listOverloadedRanges(version, nowMillis);
+        laggingRanges.addAll(tracker.listLaggingRanges(minVersion));
+        Reservation reservation = new Reservation(partitionChunkCount, version, pacedBytes, laggingRanges, nowMillis);
         reservations.addLast(reservation);
         return reservation;
     }
@@ -108,6 +109,7 @@ final class BacklogAdmission {
         /** Returns the refusal of {@code operation}, or null after counting it. It is {@code deferrable} if the gateway can send it again by itself. */
         @Nullable
         Outcome admitOperation(WriteOperation operation, Decision decision, boolean deferrable) {
+            tracker.getReplicaLags().recordOfferedWrite(nowMillis);
             if (operation.hasPut() && !fitsCongestionWindows(operation)) {
                 return Outcome.STORE_LAGGING;
             }

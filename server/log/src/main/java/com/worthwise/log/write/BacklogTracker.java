@@ -35,14 +35,16 @@ final class BacklogTracker {
     private final long minLargeChunkCount;
     private final CounterHistory appliedVersions;
     private final BulkWindow bulkWindow;
+    private final ReplicaLags replicaLags;
     private Map<Long, ShardBacklog> shardsById = new LinkedHashMap<>();
 
-    BacklogTracker(AppliedState applied, WriteLimits limits, BacklogSummary inherited) {
+    BacklogTracker(AppliedState applied, WriteLimits limits, BacklogSummary inherited, long historyVersion) {
         Duration maxStoreLag = limits.maxStoreLag();
         minLargeChunkCount = Math.max(
                 1, Math.min(limits.maxWorkspaceChunkCount(), limits.maxPartitionChunkCount()) / LARGE_BACKLOG_DIVISOR);
         appliedVersions = new CounterHistory(maxStoreLag.toMillis(), applied.getAppliedVersion());
         bulkWindow = new BulkWindow(applied.getAppliedVersion(), maxStoreLag);
+        replicaLags = new ReplicaLags(applied.partition().getShardsList(), applied.getAppliedVersion(), historyVersion);
         updateShards(applied);
         for (BacklogSummary.Shard summary : inherited.getShardsList()) {
             ShardBacklog shard = shardsById.get(summary.getShardId());
@@ -62,6 +64,10 @@ final class BacklogTracker {
             }
         }
         return summary.build();
+    }
+
+    ReplicaLags getReplicaLags() {
+        return replicaLags;
     }
 
     BulkWindow getBulkWindow() {
@@ -100,6 +106,7 @@ final class BacklogTracker {
         Map<Long, ShardBacklog> previous = shardsById;
         shardsById = new LinkedHashMap<>();
         vectorShardsByStartKey.clear();
+        replicaLags.updateReplicas(applied.partition().getShardsList(), applied.getAppliedVersion());
         bulkWindow.retainReplicas(applied.partition().getShardsList());
         for (ShardDescriptor shard : applied.partition().getShardsList()) {
             ShardBacklog backlog = Objects.requireNonNullElseGet(
@@ -121,6 +128,7 @@ final class BacklogTracker {
             backlog.handleReport(report, nowMillis);
             boolean late = report.getAppliedVersion() < appliedVersions.getEarlierValue(nowMillis);
             backlog.getWindow().recordProgress(report.getAppliedVersion(), late, nowMillis);
+            replicaLags.recordProgress(report.getReplicaId(), report.getAppliedVersion(), nowMillis);
             bulkWindow.recordProgress(
                     report.getReplicaId(), backlog.getShard().getRange(), report.getAppliedVersion(), nowMillis);
         }
@@ -135,6 +143,7 @@ final class BacklogTracker {
     void recordWrites(List<Change> changes, long nowMillis) {
         if (!changes.isEmpty()) {
             appliedVersions.recordValue(changes.getLast().getVersion(), nowMillis);
+            replicaLags.recordLogVersion(changes.getLast().getVersion(), nowMillis);
             bulkWindow.recordWrites(changes, nowMillis);
         }
         for (Change change : changes) {
@@ -152,18 +161,13 @@ final class BacklogTracker {
         }
     }
 
-    /** Adds the new chunks of an earlier leader's {@code changes}, unless a report or the summary of {@code summaryVersion} counts them. */
-    void adoptChanges(List<Change> changes, long summaryVersion) {
-        if (hasAllReports()) {
-            return;
-        }
-        for (Change change : changes) {
-            ShardBacklog shard = getVectorShard(change.getKey());
-            if (!shard.hasReport()
-                    && KeyRanges.containsKey(shard.getShard().getRange(), change.getKey())
-                    && (!shard.hasSummary() || change.getVersion() > summaryVersion)) {
-                shard.adoptChunks(Keys.getWorkspaceKey(change.getKey()), countAddedChunks(change));
-            }
+    /** Adds the new chunks of an earlier leader's {@code change}, unless a report or the summary of {@code summaryVersion} counts them. */
+    void adoptChange(Change change, long summaryVersion) {
+        ShardBacklog shard = getVectorShard(change.getKey());
+        if (!shard.hasReport()
+                && KeyRanges.containsKey(shard.getShard().getRange(), change.getKey())
+                && (!shard.hasSummary() || change.getVersion() > summaryVersion)) {
+            shard.adoptChunks(Keys.getWorkspaceKey(change.getKey()), countAddedChunks(change));
         }
     }
 

@@ -2,9 +2,12 @@ package com.worthwise.log.write;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.log.feed.ChangeTail;
+import com.worthwise.log.feed.TailReader;
 import com.worthwise.log.message.BacklogSummary;
 import com.worthwise.log.message.LogCommand;
+import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.state.PartitionState;
@@ -84,7 +87,9 @@ public final class LeaderWriter {
     /** The answer to a request, which {@code response} gets when the request's entry has applied. */
     private record PendingAnswer(CompletableFuture<WriteResponse> response, WriteResponse answer) {}
 
-    public LeaderWriter(WriteContext context, RaftGroup group, PartitionState state, LogClock logClock) {
+    /** {@code historyVersion} is the previous leader's, and stands for each store replica until that reports. */
+    public LeaderWriter(
+            WriteContext context, RaftGroup group, PartitionState state, LogClock logClock, long historyVersion) {
         this.context = context;
         this.group = group;
         this.state = state;
@@ -101,7 +106,7 @@ public final class LeaderWriter {
                 context.limits().linger(),
                 this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
-        tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary());
+        tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary(), historyVersion);
         admission = new BacklogAdmission(context.limits(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
     }
@@ -112,13 +117,17 @@ public final class LeaderWriter {
      * @param summaryVersion the version through which the logged summary counts them already
      */
     public void inheritBacklog(ChangeTail tail, long summaryVersion) {
-        List<List<Change>> recentChanges =
-                tail.listChangesSince(state.getApplied().position().getLogTimeMillis() - MAX_UNSUMMARIZED_MILLIS);
+        PositionRow position = state.getApplied().position();
         // This task precedes the one that ends the wait for reports.
-        group.getEventLoop()
-                .schedule(
-                        REPORT_TIMEOUT.minusMillis(1),
-                        () -> recentChanges.forEach(changes -> tracker.adoptChanges(changes, summaryVersion)));
+        group.getEventLoop().schedule(REPORT_TIMEOUT.minusMillis(1), () -> {
+            if (!tracker.hasAllReports()) {
+                new TailReader(tail)
+                        .visitChangesSince(
+                                position.getLogTimeMillis() - MAX_UNSUMMARIZED_MILLIS,
+                                position.getAppliedVersion(),
+                                change -> tracker.adoptChange(change, summaryVersion));
+            }
+        });
         if (state.getApplied().position().getNearBacklogBound()) {
             collectMissingReports();
         }
@@ -428,6 +437,9 @@ public final class LeaderWriter {
 
     private LogCommand.Builder stampCommand(LogCommand.Builder command) {
         lastProposalNanos = clock.getMonotonicNanos();
+        if (context.rules().get().equals(RuleSet.CURRENT)) {
+            command.setHistoryVersion(tracker.getReplicaLags().getMinNeededVersion());
+        }
         return command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())
                 .setWallClockOffsetMillis(logClock.getWallClockOffsetMillis())

@@ -62,6 +62,7 @@ public final class FeedFollower implements FeedFetch.Listener {
     private boolean behindSource = true;
     private int failureCount;
     private int timeoutCount;
+    private int skippedSourceCount;
     private volatile boolean lackingSpace;
 
     /** While the disk lacks space for the next batch: the version through which workspace deletions are applied. Otherwise -1. */
@@ -253,6 +254,15 @@ public final class FeedFollower implements FeedFetch.Listener {
             return;
         }
         behindSource = response.getThroughVersion() < response.getSourceAppliedVersion();
+        if (!behindSource) {
+            skippedSourceCount = 0;
+        } else if (wouldLoseBarrier(response)
+                && ++skippedSourceCount
+                        < fetch.getRoute().getClient().getMemberAddresses().size()) {
+            sources.skipMember();
+            fetchChanges();
+            return;
+        }
         idle = response.getThroughVersion() == response.getAfterVersion();
         assessSource(
                 fetch.getRoute(), address, response, tracker.getDescriptor().getEpoch() != knownEpoch);
@@ -278,6 +288,16 @@ public final class FeedFollower implements FeedFetch.Listener {
         } else if (!behindSource) {
             fetchChanges();
         }
+    }
+
+    /** Behind its barrier, a replica and its source read a row for each change, until it has caught up completely. */
+    private boolean wouldLoseBarrier(FetchChangesResponse response) {
+        long appliedVersion = response.getAfterVersion();
+        return response.getMayHaveSkipped()
+                && appliedVersion > 0
+                && appliedVersion
+                        >= Math.max(
+                                skippedThroughVersion, database.getCheckpoint().getBarrierVersion());
     }
 
     /** Applies the workspace deletions behind the puts that do not fit, because those can free the disk. */
@@ -350,7 +370,7 @@ public final class FeedFollower implements FeedFetch.Listener {
             context.metrics().sourceFailures.increment();
             sources.recordFailure(address, nowMillis);
         } else {
-            sources.recordDelivery(address);
+            sources.recordDelivery(address, behindSource);
             route.getClient().updateMembers(response.getMemberAddressesList());
         }
     }

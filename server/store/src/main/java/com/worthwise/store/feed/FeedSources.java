@@ -22,6 +22,9 @@ final class FeedSources {
     private int memberIndex;
     private boolean delivering = true;
 
+    /** A nearer member that has just returned can lack the backlog, or have it only in its rows. */
+    private boolean deliveringBacklog;
+
     private record Avoidance(long durationMillis, long endMillis) {}
 
     /** {@code replicaId} spreads the store replicas of a partition over its members. */
@@ -35,7 +38,7 @@ final class FeedSources {
         if (!avoidances.isEmpty()) {
             avoidances.keySet().retainAll(members);
         }
-        if (delivering) {
+        if (delivering && !deliveringBacklog) {
             memberIndex = findNearestMember(members, nowMillis);
         }
         for (int skipped = 0; skipped < members.size(); skipped++) {
@@ -48,7 +51,8 @@ final class FeedSources {
         return members.get(memberIndex % members.size());
     }
 
-    void recordDelivery(String address) {
+    void recordDelivery(String address, boolean hasBacklog) {
+        deliveringBacklog = hasBacklog;
         delivering = true;
         avoidances.remove(address);
     }
@@ -62,7 +66,14 @@ final class FeedSources {
         }
     }
 
+    /** Moves to the next member, which may have the changes that this one has only in its rows. */
+    void skipMember() {
+        deliveringBacklog = true;
+        memberIndex++;
+    }
+
     void recordFailure(String address, long nowMillis) {
+        deliveringBacklog = false;
         Avoidance previous = avoidances.get(address);
         long durationMillis =
                 previous == null ? MIN_AVOIDANCE_MILLIS : Math.min(MAX_AVOIDANCE_MILLIS, 2 * previous.durationMillis());

@@ -1,5 +1,6 @@
 package com.worthwise.store.feed;
 
+import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.StoreMethods;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.protocol.message.Replica;
@@ -30,6 +31,9 @@ public final class OutageRecovery {
 
     private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
+    /** Below this CPU utilization, a recovery is not charged, unless its budget is configured. */
+    private static final double MAX_IDLE_UTILIZATION = 0.7;
+
     private enum Phase {
         INACTIVE,
         ASKING_PEERS,
@@ -40,6 +44,7 @@ public final class OutageRecovery {
     private final StoreContext context;
     private final ReplicaHandle replica;
     private final ReplicaLoop loop;
+    private final boolean usesIdleCapacity;
     private Phase phase = Phase.INACTIVE;
     private boolean checkRunning;
     private long lastRequestMillis;
@@ -53,6 +58,8 @@ public final class OutageRecovery {
         this.context = context;
         this.replica = replica;
         this.loop = loop;
+        usesIdleCapacity =
+                !context.environment().getSettings().values().containsKey(ClusterSettings.RECOVERY_BUSY_PERCENT.key());
         lastRequestMillis = context.getNowMillis() - MIN_OUTAGE_MILLIS;
     }
 
@@ -103,6 +110,9 @@ public final class OutageRecovery {
             return Duration.ZERO;
         }
         lastProgressMillis = context.getNowMillis();
+        if (usesIdleCapacity && context.environment().getCpuUtilization() < MAX_IDLE_UTILIZATION) {
+            return Duration.ZERO;
+        }
         return context.resources().recoveryThrottle().chargeUnits((long) (share * elapsedNanos), requestNanos);
     }
 
