@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Paces bulk and large puts to the slowest store replica of their key. A replica applies changes in log order, so
+ * Paces bulk and large puts and renames to the slowest store replica of their key. A replica applies changes in log order, so
  * its backlog delays every workspace of its shard. Owned by the group's event loop.
  *
  * <p>The window is always in force, because an import can commit many seconds of work before any lag is observed. It is
@@ -43,7 +43,13 @@ final class BulkWindow {
     /** A replica that is further behind is recovering from an outage, and paces nothing. */
     private static final long HISTORY_MILLIS = 10_000;
 
+    /** A replica reports nothing while it applies one large change, so both timeouts grow by that change's time at this rate. */
+    private static final long MIN_BYTES_PER_MILLI = 200;
+
+    private static final long MAX_CHANGE_MILLIS = 30_000;
+
     private final long windowMillis;
+    private final NavigableMap<Long, Long> largeChangeBytesByVersion = new TreeMap<>();
     private final NavigableMap<Long, Sample> samplesByVersion = new TreeMap<>();
     private final Map<Long, ReplicaProgress> replicasById = new HashMap<>();
     private Map<ByteString, Long> recentBytesByWorkspace = new HashMap<>();
@@ -59,6 +65,11 @@ final class BulkWindow {
         long appliedVersion;
         long lastProgressMillis = Long.MIN_VALUE;
 
+        /** The longest time that the replica recently took for one step, and when that ended. */
+        long longestStepMillis;
+
+        long longestStepEndMillis = Long.MIN_VALUE;
+
         ReplicaProgress(KeyRange range, long initialBytes) {
             this.range = range;
             appliedBytes = new CounterHistory(RATE_INTERVAL_MILLIS, initialBytes);
@@ -72,6 +83,10 @@ final class BulkWindow {
 
     /** Returns the work of {@code operation} if the window applies to it, and otherwise 0. */
     static long estimatePacedBytes(WriteOperation operation, Decision decision) {
+        if (decision instanceof Decision.DocumentChange change && isPacedRename(operation, change)) {
+            DocumentHeader header = change.row().getHeader();
+            return HeapSizes.estimateBytes(operation) + estimateChunkBytes(header) + estimateRenameBytes(header);
+        }
         if (!operation.hasPut()) {
             return 0;
         }
@@ -80,6 +95,16 @@ final class BulkWindow {
         return operation.getBulk() || workBytes > LIGHT_BYTES || !isEdit(operation, decision, workBytes)
                 ? workBytes
                 : 0;
+    }
+
+    /** A patch of readers can revoke access, so it is never delayed. */
+    private static boolean isPacedRename(WriteOperation operation, Decision.DocumentChange change) {
+        DocumentHeader header = change.row().getHeader();
+        return change.previous().hasHeader()
+                && change.row().hasHeader()
+                && !operation.getPatch().hasReaders()
+                && !change.previous().getHeader().getTitle().equals(header.getTitle())
+                && (operation.getBulk() || estimateRenameBytes(header) > MAX_EDIT_BYTES);
     }
 
     private static boolean isEdit(WriteOperation put, Decision decision, long workBytes) {
@@ -118,7 +143,13 @@ final class BulkWindow {
     /** Records the {@code changes} of one applied entry, which must not be empty. */
     void recordWrites(List<Change> changes, long nowMillis) {
         for (Change change : changes) {
-            totalBytes += HeapSizes.estimateBytes(change) + estimateChunkBytes(change.getHeader());
+            long changeBytes = HeapSizes.estimateBytes(change)
+                    + estimateChunkBytes(change.getHeader())
+                    + (change.getPrevious().hasReplacedTitle() ? estimateRenameBytes(change.getHeader()) : 0);
+            totalBytes += changeBytes;
+            if (changeBytes > LIGHT_BYTES) {
+                largeChangeBytesByVersion.put(change.getVersion(), changeBytes);
+            }
         }
         samplesByVersion.put(changes.getLast().getVersion(), new Sample(totalBytes, nowMillis));
         // The first sample is the position of a replica that lacks only recent changes.
@@ -126,9 +157,10 @@ final class BulkWindow {
                         .higherEntry(samplesByVersion.firstKey())
                         .getValue()
                         .appliedMillis()
-                < nowMillis - HISTORY_MILLIS) {
+                < nowMillis - HISTORY_MILLIS - MAX_CHANGE_MILLIS) {
             samplesByVersion.pollFirstEntry();
         }
+        largeChangeBytesByVersion.headMap(samplesByVersion.firstKey(), true).clear();
     }
 
     void recordProgress(long replicaId, KeyRange range, long appliedVersion, long nowMillis) {
@@ -136,6 +168,16 @@ final class BulkWindow {
         ReplicaProgress replica =
                 replicasById.computeIfAbsent(replicaId, _ -> new ReplicaProgress(range, appliedBytes));
         if (appliedVersion > replica.appliedVersion) {
+            Map.Entry<Long, Sample> next = samplesByVersion.higherEntry(replica.appliedVersion);
+            long stepMillis = next == null || estimateChangeMillis(replica) == 0
+                    ? 0
+                    : nowMillis
+                            - Math.max(
+                                    replica.lastProgressMillis, next.getValue().appliedMillis());
+            if (stepMillis >= getLongestStepMillis(replica, nowMillis)) {
+                replica.longestStepMillis = stepMillis;
+                replica.longestStepEndMillis = nowMillis;
+            }
             replica.appliedVersion = appliedVersion;
             replica.lastProgressMillis = nowMillis;
         }
@@ -166,15 +208,43 @@ final class BulkWindow {
 
     private double computeWindowBytes(ReplicaProgress replica, long nowMillis) {
         long recentBytes = replica.appliedBytes.getValue() - replica.appliedBytes.getEarlierValue(nowMillis);
-        return Math.max(MIN_WINDOW_BYTES, (double) recentBytes * windowMillis / RATE_INTERVAL_MILLIS);
+        return Math.max(
+                MIN_WINDOW_BYTES,
+                (double) recentBytes
+                        * windowMillis
+                        / Math.max(RATE_INTERVAL_MILLIS, getLongestStepMillis(replica, nowMillis)));
+    }
+
+    private static long getLongestStepMillis(ReplicaProgress replica, long nowMillis) {
+        return replica.longestStepEndMillis > nowMillis - 2 * RATE_INTERVAL_MILLIS ? replica.longestStepMillis : 0;
+    }
+
+    /** A new title can make a text replica analyze the whole page, whose compressed size is about half of its text. */
+    private static long estimateRenameBytes(DocumentHeader header) {
+        return new ChunkList(header.getChunkList()).getEndByte() / 2;
+    }
+
+    /** Returns the time that {@code replica} may take for the largest change that it has yet to apply, or 0 if all are small. */
+    private long estimateChangeMillis(ReplicaProgress replica) {
+        long maxBytes = 0;
+        for (long changeBytes :
+                largeChangeBytesByVersion.tailMap(replica.appliedVersion, false).values()) {
+            maxBytes = Math.max(maxBytes, changeBytes);
+        }
+        return Math.min(MAX_CHANGE_MILLIS, maxBytes / MIN_BYTES_PER_MILLI);
     }
 
     private boolean isFollowing(ReplicaProgress replica, long nowMillis) {
         Map.Entry<Long, Sample> next = samplesByVersion.higherEntry(replica.appliedVersion);
-        return next == null
-                || (replica.appliedVersion >= samplesByVersion.firstKey()
-                        && Math.max(replica.lastProgressMillis, next.getValue().appliedMillis())
-                                > nowMillis - PROGRESS_TIMEOUT_MILLIS);
+        if (next == null) {
+            return true;
+        }
+        long waitingSinceMillis = next.getValue().appliedMillis();
+        long adjustedNowMillis = nowMillis - estimateChangeMillis(replica);
+        return replica.appliedVersion >= samplesByVersion.firstKey()
+                && waitingSinceMillis >= adjustedNowMillis - HISTORY_MILLIS
+                && Math.max(replica.lastProgressMillis, waitingSinceMillis)
+                        > adjustedNowMillis - PROGRESS_TIMEOUT_MILLIS;
     }
 
     private long interpolateBytes(long version) {
