@@ -60,9 +60,11 @@ final class LateFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2, 3, 4, 5})
     void pausedLogReplicaCatchesUpWithoutAStateCopy(long seed) {
         startCluster(seed);
+        // The seeds pause the follower at different times between the ticks and the compactions of the idle log.
+        cluster.simulation.runFor(Duration.ofMillis(2000 + seed * 200));
         cluster.getNode(follower).pause();
         List<Change> current = writeRounds();
         resumeFollower();

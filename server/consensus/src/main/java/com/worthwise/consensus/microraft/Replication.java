@@ -1,8 +1,10 @@
 package com.worthwise.consensus.microraft;
 
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.RaftEnvelope;
 import com.worthwise.consensus.microraft.MicroRaftModels.Endpoint;
+import com.worthwise.consensus.replica.LogContent;
 import com.worthwise.consensus.replica.Memberships;
 import com.worthwise.consensus.replica.PeerContacts;
 import com.worthwise.consensus.replica.PeerLinks;
@@ -51,7 +53,22 @@ public final class Replication {
     }
 
     void offerAppendRequest(Endpoint follower, RaftEnvelope.Builder envelope, int entryCount) {
-        if (!sender.offerRequest(follower.toMember(), envelope, entryCount)) {
+        LogContent content = context.getContent();
+        LogPosition previous = content.findPositionBeforeEntries();
+        int offeredCount = entryCount;
+        // MicroRaft offers the snapshot unless it also has the entry before the next, which a log that was idle has
+        // freed.
+        if (envelope.getAppendRequest().getLowestPreviousIndex() != 0
+                && previous != null
+                && previous.getIndex() + 1
+                        == state.leaderState().getFollowerState(follower).nextIndex()) {
+            envelope.getAppendRequestBuilder()
+                    .setPrevious(previous)
+                    .setCommitIndex(previous.getIndex())
+                    .clearLowestPreviousIndex();
+            offeredCount = 1;
+        }
+        if (!sender.offerRequest(follower.toMember(), envelope, offeredCount)) {
             // MicroRaft would wait for a response before it creates the request again.
             state.leaderState().getFollowerState(follower).resetRequestBackoff();
         }

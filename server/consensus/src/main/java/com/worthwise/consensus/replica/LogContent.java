@@ -40,6 +40,7 @@ public final class LogContent {
     private final NavigableMap<Long, MembershipRecord> membershipsAfterSnapshot = new TreeMap<>();
     private final NavigableMap<Long, Fence> fencesAfterSnapshot = new TreeMap<>();
     private SnapshotManifest snapshot = SnapshotManifest.getDefaultInstance();
+    private LogPosition lastDiscardedPosition = LogPosition.getDefaultInstance();
     private long retainedBytes;
     private volatile long commitIndex;
     private volatile int term;
@@ -81,6 +82,9 @@ public final class LogContent {
     /** Adopts a later snapshot and frees the entries through {@code discardedIndex}, which is not after it. */
     public void compactLog(SnapshotManifest laterSnapshot, long discardedIndex) {
         int discardedCount = Math.clamp(discardedIndex - getFirstIndex() + 1, 0, entries.size());
+        if (discardedCount > 0) {
+            lastDiscardedPosition = getPositionAt(getFirstIndex() + discardedCount - 1);
+        }
         removeEntries(0, discardedCount);
         snapshot = laterSnapshot;
         membershipsAfterSnapshot.headMap(getSnapshotIndex(), true).clear();
@@ -89,6 +93,7 @@ public final class LogContent {
     }
 
     void discardAllEntries() {
+        lastDiscardedPosition = LogPosition.getDefaultInstance();
         removeEntries(0, entries.size());
         membershipsAfterSnapshot.clear();
         fencesAfterSnapshot.clear();
@@ -130,6 +135,13 @@ public final class LogContent {
 
     public long getLastIndex() {
         return getFirstIndex() + entries.size() - 1;
+    }
+
+    /** Returns the position that precedes the first entry, or null if it is unknown. */
+    public @Nullable LogPosition findPositionBeforeEntries() {
+        return lastDiscardedPosition.getIndex() > 0 && lastDiscardedPosition.getIndex() == getFirstIndex() - 1
+                ? lastDiscardedPosition
+                : null;
     }
 
     public LogPosition getLastPosition() {

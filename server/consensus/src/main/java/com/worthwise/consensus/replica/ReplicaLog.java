@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes one replica's {@link LogContent} and appends each change to the WAL. A change is visible at once and durable
@@ -25,6 +27,8 @@ public final class ReplicaLog {
     public record Checkpoint(SnapshotManifest snapshot, long segmentNumber) {}
 
     private record UnsyncedEntry(long index, long sequence) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLog.class);
 
     /** Bounds the time for which one read blocks the event loop. */
     private static final int MAX_READ_BYTES = 1 << 20;
@@ -213,6 +217,7 @@ public final class ReplicaLog {
         List<Entry> entries = wal.readEntries(
                 content.listSpilledLocations(firstIndex, lastIndex, Math.min(maxBytes, MAX_READ_BYTES)));
         if (entries.isEmpty()) {
+            LOGGER.info("the WAL no longer has the entry that a follower needs: logId={} index={}", logId, firstIndex);
             content.compactLog(content.getSnapshot(), content.getSpilledIndex());
         }
         return entries;
