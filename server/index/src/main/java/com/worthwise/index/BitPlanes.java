@@ -54,6 +54,11 @@ record BitPlanes(long[] words, int planeCount, float scale) {
 
     /** Returns the integer coordinates, normalized to unit length. */
     float[] decodeUnitVector() {
+        return decodeUnitVector(new float[getWordsPerPlane() * Long.SIZE]);
+    }
+
+    /** The same, in {@code vector}. */
+    float[] decodeUnitVector(float[] vector) {
         int wordsPerPlane = getWordsPerPlane();
         byte[] levels = EncodingBuffers.getBuffers(wordsPerPlane * Long.SIZE).levels();
         long[] rows = new long[Byte.SIZE];
@@ -66,7 +71,7 @@ record BitPlanes(long[] words, int planeCount, float scale) {
                 LONG_VIEW.set(levels, wordIndex * Long.SIZE + group * Long.BYTES, rows[group]);
             }
         }
-        float[] vector = new float[levels.length];
+
         int squaredNorm = KernelSelection.getLevelKernels().convertLevels(levels, planeCount, vector);
         float factor = (float) (1 / Math.sqrt(squaredNorm));
         for (int index = 0; index < vector.length; index++) {
@@ -112,7 +117,11 @@ record BitPlanes(long[] words, int planeCount, float scale) {
 
     /** Returns the inner product of the integer coordinates with an identical sign pattern of {@code otherPlaneCount}. */
     long getMaxInnerProduct(int otherPlaneCount) {
-        return (long) Long.SIZE * getWordsPerPlane() * ((1 << planeCount) - 1) * ((1 << otherPlaneCount) - 1);
+        return computeMaxInnerProduct(getWordsPerPlane(), planeCount, otherPlaneCount);
+    }
+
+    static long computeMaxInnerProduct(int wordsPerPlane, int planeCount, int otherPlaneCount) {
+        return (long) Long.SIZE * wordsPerPlane * ((1 << planeCount) - 1) * ((1 << otherPlaneCount) - 1);
     }
 
     static long[] packLevels(byte[] levels, int planeCount) {

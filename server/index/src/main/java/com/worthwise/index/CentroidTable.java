@@ -108,7 +108,7 @@ final class CentroidTable {
         // A bucket is linear in the distance, here in fixed-point arithmetic.
         long offset = (long) ((1 - query.estimateScore(0)) * bucketCount * 0x1p31);
         long factor = (long) ((query.estimateScore(0) - query.estimateScore(1 << 16)) * bucketCount * 0x1p15);
-        long[] distances = new long[Kernels.roundUpToGroup(maxGroupSize)];
+        long[] distances = getDistanceBuffer();
         short[] buckets = new short[getCount()];
         int[] starts = new int[bucketCount + 1];
         for (int group = 0, index = 0; group < idsByGroup.length; group++) {
@@ -136,7 +136,11 @@ final class CentroidTable {
 
     /** Returns the ID of a centroid near {@code vector}, which has one or four planes. */
     int findNearest(BitPlanes vector) {
-        VectorCodec.CodeScorer scorer = createScorer(vector);
+        return findNearest(vector, createScorer(vector));
+    }
+
+    /** {@code scorer} is that of {@code vector}. */
+    int findNearest(BitPlanes vector, VectorCodec.CodeScorer scorer) {
         long best = Long.MAX_VALUE;
         for (int id : findNearestSigns(vector, RESCORED_COUNT)) {
             best = Math.min(best, Ranking.packRanked(-scoreCentroid(scorer, id), id));
@@ -148,7 +152,7 @@ final class CentroidTable {
     private int[] findNearestSigns(BitPlanes vector, int maxCount) {
         long[] nearest = new long[maxCount];
         Arrays.fill(nearest, Long.MAX_VALUE);
-        long[] distances = new long[Kernels.roundUpToGroup(maxGroupSize)];
+        long[] distances = getDistanceBuffer();
         int count = 0;
         for (int group : groups == null ? new int[1] : groups.findNearestSigns(vector, PROBED_GROUP_COUNT)) {
             int[] ids = idsByGroup[group];
@@ -169,6 +173,15 @@ final class CentroidTable {
             ids[rank] = (int) nearest[rank];
         }
         return ids;
+    }
+
+    /** Returns an array for the distances of one group, which the thread's next call overwrites. */
+    private long[] getDistanceBuffer() {
+        long[] buffer =
+                EncodingBuffers.getBuffers(codec.getWordsPerPlane() * Long.SIZE).blockWords();
+        return Kernels.roundUpToGroup(maxGroupSize) <= buffer.length
+                ? buffer
+                : new long[Kernels.roundUpToGroup(maxGroupSize)];
     }
 
     private static void interleaveWords(long[] words, long[] target, int position, int wordCount) {

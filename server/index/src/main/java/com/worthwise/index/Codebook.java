@@ -114,8 +114,9 @@ public final class Codebook {
         Posting primary = createPosting(vector, primaryId, residual, ResidualCode.MAX_PLANE_COUNT);
 
         BitPlanes residualPlanes = BitPlanes.quantizeVector(residual, Kernels.COARSE_PLANE_COUNT);
-        int secondaryId = centroids.findNearest(residualPlanes);
-        float gain = centroids.scoreCentroid(centroids.createScorer(residualPlanes), secondaryId)
+        VectorCodec.CodeScorer residualScorer = centroids.createScorer(residualPlanes);
+        int secondaryId = centroids.findNearest(residualPlanes, residualScorer);
+        float gain = centroids.scoreCentroid(residualScorer, secondaryId)
                 * CenteredVector.computeSine(Posting.getCosine(primary.weights()));
         boolean hasSecondary = secondaryId != primaryId && gain > calibration.minSecondaryGain;
         return new EncodedEntry(
@@ -153,7 +154,8 @@ public final class Codebook {
     /** Also writes the part of {@code vector} that the centroid does not explain to {@code residual}. */
     private Posting createPosting(CenteredVector vector, int centroidId, float[] residual, int planeCount) {
         BitPlanes centroidPlanes = centroids.readCentroid(centroidId);
-        float[] centroid = centroidPlanes.decodeUnitVector();
+        float[] centroid = centroidPlanes.decodeUnitVector(
+                EncodingBuffers.getBuffers(residual.length).secondValues());
         float[] remainder = vector.remainder();
         float projection = BitPlanes.computeInnerProduct(remainder, centroid);
         for (int index = 0; index < residual.length; index++) {

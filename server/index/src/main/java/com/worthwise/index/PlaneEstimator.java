@@ -2,8 +2,6 @@ package com.worthwise.index;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.IntFunction;
@@ -24,9 +22,8 @@ public final class PlaneEstimator {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfFloat FLOAT =
             ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle ARRAY_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int BLOCK_SIZE = 4 * Kernels.GROUP_SIZE;
+
+    private static final int BLOCK_SIZE = EncodingBuffers.BLOCK_SIZE;
 
     // The variances of estimates, times the dimension count: for orthogonal vectors, and for equal ones.
     private static final double SIGN_VARIANCE = Math.PI / 2 - 1;
@@ -39,14 +36,14 @@ public final class PlaneEstimator {
     private final CoarseQuery query;
     private final long[] queryWords;
     private final int wordCount;
-    private final long[] blockWords;
-    private final long[] blockDistances = new long[BLOCK_SIZE];
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the prefetches.
+    private int prefetchedSum;
 
     public PlaneEstimator(QueryVector queryVector) {
         query = queryVector.getCoarseQuery();
         queryWords = query.getPlanes().words();
         wordCount = query.getPlanes().getWordsPerPlane();
-        blockWords = new long[BLOCK_SIZE * wordCount];
     }
 
     public static int getSignPlaneBytes(VectorCodec codec, int vectorCount) {
@@ -65,24 +62,29 @@ public final class PlaneEstimator {
             int position,
             MemorySegment signPlane,
             MemorySegment secondPlane) {
-        BitPlanes planes = codec.readPlanes(code, offset);
-        long[] words = planes.words();
         int wordCount = codec.getWordsPerPlane();
+        int planeBytes = wordCount * Long.BYTES;
+        int planeCount = codec.getBitsPerDimension();
         long secondOffset = getSecondPlaneBytes(codec, position);
         long distance = 0;
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            long signs = words[wordIndex];
-            long second = signs ^ ((signs ^ words[wordCount + wordIndex]) & (signs ^ words[2 * wordCount + wordIndex]));
+            int wordOffset = offset + wordIndex * Long.BYTES;
+            long signs = readWord(code, wordOffset);
+            long second = signs
+                    ^ ((signs ^ readWord(code, wordOffset + planeBytes))
+                            & (signs ^ readWord(code, wordOffset + 2 * planeBytes)));
             signPlane.setAtIndex(
                     LONG, Kernels.getWordOffset(position, wordCount) + (long) wordIndex * Kernels.GROUP_SIZE, signs);
             secondPlane.set(LONG, secondOffset + (long) wordIndex * Long.BYTES, second);
             long sum = 0;
-            for (int index = wordIndex; index < words.length; index += wordCount) {
-                sum = 2 * (sum + Long.bitCount(signs ^ words[index])) + Long.bitCount(second ^ words[index]);
+            for (int plane = 0; plane < planeCount; plane++) {
+                long word = readWord(code, wordOffset + plane * planeBytes);
+                sum = 2 * (sum + Long.bitCount(signs ^ word)) + Long.bitCount(second ^ word);
             }
             distance += sum;
         }
-        float ownProduct = (float) (planes.getMaxInnerProduct(2) - 2 * distance) * planes.scale();
+        float ownProduct = (float) (BitPlanes.computeMaxInnerProduct(wordCount, planeCount, 2) - 2 * distance)
+                * codec.readScale(code, offset);
         secondPlane.set(FLOAT, secondOffset + (long) wordCount * Long.BYTES, ownProduct == 0 ? 0 : 1 / ownProduct);
     }
 
@@ -94,12 +96,18 @@ public final class PlaneEstimator {
     private static void copySigns(byte[] code, int offset, int wordCount, int position, long[] signPlane) {
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
             signPlane[Kernels.getWordOffset(position, wordCount) + wordIndex * Kernels.GROUP_SIZE] =
-                    (long) ARRAY_LONG.get(code, offset + wordIndex * Long.BYTES);
+                    readWord(code, offset + wordIndex * Long.BYTES);
         }
+    }
+
+    private static long readWord(byte[] code, int offset) {
+        return (long) BitPlanes.LONG_VIEW.get(code, offset);
     }
 
     /** Writes the distance of each vector of {@code signPlane} to {@code distances}, from {@code startIndex} on. */
     public void computeSignDistances(MemorySegment signPlane, int[] distances, int startIndex, int vectorCount) {
+        EncodingBuffers buffers = EncodingBuffers.getBuffers(wordCount * Long.SIZE);
+        long[] blockWords = buffers.blockWords();
         for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, vectorCount - start);
             MemorySegment.copy(
@@ -109,7 +117,7 @@ public final class PlaneEstimator {
                     blockWords,
                     0,
                     Kernels.roundUpToGroup(count) * wordCount);
-            computeBlockDistances(distances, startIndex + start, count);
+            computeBlockDistances(buffers, distances, startIndex + start, count);
         }
     }
 
@@ -117,6 +125,8 @@ public final class PlaneEstimator {
     public void computeSignDistances(
             MemorySegment records, int recordBytes, int[] distances, int startIndex, int vectorCount) {
         ByteBuffer bytes = records.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        EncodingBuffers buffers = EncodingBuffers.getBuffers(wordCount * Long.SIZE);
+        long[] blockWords = buffers.blockWords();
         for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, vectorCount - start);
             // The inner loop reads one word of each record, so that their cache misses overlap.
@@ -126,7 +136,7 @@ public final class PlaneEstimator {
                             bytes.getLong((start + index) * recordBytes + wordIndex * Long.BYTES);
                 }
             }
-            computeBlockDistances(distances, startIndex + start, count);
+            computeBlockDistances(buffers, distances, startIndex + start, count);
         }
     }
 
@@ -137,6 +147,8 @@ public final class PlaneEstimator {
             int[] distances,
             int startIndex,
             int vectorCount) {
+        EncodingBuffers buffers = EncodingBuffers.getBuffers(wordCount * Long.SIZE);
+        long[] blockWords = buffers.blockWords();
         for (int start = 0; start < vectorCount; start += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, vectorCount - start);
             for (int index = 0; index < count; index++) {
@@ -147,12 +159,14 @@ public final class PlaneEstimator {
                         index,
                         blockWords);
             }
-            computeBlockDistances(distances, startIndex + start, count);
+            computeBlockDistances(buffers, distances, startIndex + start, count);
         }
     }
 
-    private void computeBlockDistances(int[] distances, int start, int count) {
-        KernelSelection.getQueryKernels().computeQueryDistances(blockWords, count, queryWords, blockDistances);
+    private void computeBlockDistances(EncodingBuffers buffers, int[] distances, int start, int count) {
+        long[] blockDistances = buffers.blockDistances();
+        KernelSelection.getQueryKernels()
+                .computeQueryDistances(buffers.blockWords(), count, queryWords, blockDistances);
         for (int index = 0; index < count; index++) {
             distances[start + index] = (int) blockDistances[index];
         }
@@ -160,21 +174,35 @@ public final class PlaneEstimator {
 
     /** Returns the distance of the plane of one vector at {@code offset}. A full code starts with its signs. */
     int computeDistance(MemorySegment bytes, long offset) {
-        MemorySegment.copy(bytes, LONG, offset, blockWords, 0, wordCount);
-        return computeCopiedDistance(0);
-    }
-
-    /** Returns the distance of the plane at {@code startIndex} of {@link #blockWords}. */
-    private int computeCopiedDistance(int startIndex) {
         int distance = 0;
         for (int index = 0; index < wordCount; index++) {
-            long word = blockWords[startIndex + index];
+            long word = bytes.get(LONG, offset + (long) index * Long.BYTES);
             distance += 8 * Long.bitCount(word ^ queryWords[index])
                     + 4 * Long.bitCount(word ^ queryWords[wordCount + index])
                     + 2 * Long.bitCount(word ^ queryWords[2 * wordCount + index])
                     + Long.bitCount(word ^ queryWords[3 * wordCount + index]);
         }
         return distance;
+    }
+
+    /** Prefetches what {@link #estimateFromTwoPlanes} reads. */
+    public void prefetchSecondPlane(MemorySegment secondPlane, int position) {
+        int sizeBytes = wordCount * Long.BYTES + Float.BYTES;
+        prefetchBytes(secondPlane, (long) position * sizeBytes, sizeBytes);
+    }
+
+    /** Prefetches what {@link #estimateFromPackedCode} reads. */
+    public void prefetchPackedPlanes(MemorySegment records, long offset) {
+        prefetchBytes(records, offset, 2 * wordCount * Long.BYTES);
+    }
+
+    /** Reads a byte of each cache line. The misses of consecutive calls overlap, unlike those of long computations. */
+    public void prefetchBytes(MemorySegment bytes, long offset, int sizeBytes) {
+        int sum = bytes.get(ValueLayout.JAVA_BYTE, offset + sizeBytes - 1);
+        for (int index = 0; index < sizeBytes; index += Prefetcher.LINE_BYTES) {
+            sum += bytes.get(ValueLayout.JAVA_BYTE, offset + index);
+        }
+        prefetchedSum += sum;
     }
 
     public float estimateFromSigns(int signDistance) {
@@ -189,13 +217,15 @@ public final class PlaneEstimator {
 
     /** The same for the code at {@code offset} that {@link CodePacker} has packed with its planes, which has no scale for them. */
     public float estimateFromPackedCode(int signDistance, MemorySegment records, long offset) {
-        MemorySegment.copy(records, LONG, offset, blockWords, 0, 2 * wordCount);
+        long secondOffset = offset + (long) wordCount * Long.BYTES;
         // A coordinate is 1 in magnitude where the two planes differ, and otherwise 3.
         int squaredNorm = 9 * Long.SIZE * wordCount;
         for (int index = 0; index < wordCount; index++) {
-            squaredNorm -= 8 * Long.bitCount(blockWords[index] ^ blockWords[wordCount + index]);
+            squaredNorm -= 8
+                    * Long.bitCount(records.get(LONG, offset + (long) index * Long.BYTES)
+                            ^ records.get(LONG, secondOffset + (long) index * Long.BYTES));
         }
-        return computeTwoPlaneProduct(signDistance, computeCopiedDistance(wordCount))
+        return computeTwoPlaneProduct(signDistance, computeDistance(records, secondOffset))
                 / (float) (TWO_PLANE_COSINE * Math.sqrt(squaredNorm));
     }
 

@@ -1,16 +1,16 @@
 package com.worthwise.index;
 
 /** Sorts values together with their indexes, as primitive longs. */
-final class Ranking {
+public final class Ranking {
     private Ranking() {}
 
     /** Returns a number that sorts by {@code value}, with {@code index} in its lower half. */
-    static long packRanked(float value, int index) {
+    public static long packRanked(float value, int index) {
         int bits = Float.floatToRawIntBits(value);
         return (long) (bits ^ ((bits >> 31) >>> 1)) << Integer.SIZE | index;
     }
 
-    static float getValue(long ranked) {
+    public static float getValue(long ranked) {
         int bits = (int) (ranked >> Integer.SIZE);
         return Float.intBitsToFloat(bits ^ ((bits >> 31) >>> 1));
     }

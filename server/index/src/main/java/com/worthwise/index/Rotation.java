@@ -1,5 +1,6 @@
 package com.worthwise.index;
 
+import java.nio.FloatBuffer;
 import java.util.Arrays;
 import java.util.Random;
 
@@ -48,12 +49,12 @@ final class Rotation {
     }
 
     /** Returns the rotation of {@code vector} padded with zeros. The thread's next call overwrites the result. */
-    float[] rotateVector(float[] vector) {
+    float[] rotateVector(FloatBuffer vector) {
         EncodingBuffers buffers = EncodingBuffers.getBuffers(dimensions);
         float[] source = buffers.firstValues();
         float[] target = buffers.secondValues();
-        System.arraycopy(vector, 0, source, 0, vector.length);
-        Arrays.fill(source, vector.length, dimensions, 0);
+        Arrays.fill(source, vector.remaining(), dimensions, 0);
+        vector.get(source, 0, vector.remaining());
         for (int round = 0; round < permutations.length; round++) {
             int[] permutation = permutations[round];
             float[] multiplier = multipliers[round];

@@ -3,6 +3,7 @@ package com.worthwise.index;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 
 /**
  * Encodes vectors of one dimension count for cosine scoring. Immutable.
@@ -85,6 +86,11 @@ public final class VectorCodec {
     }
 
     public QueryVector prepareQuery(float[] vector) {
+        return prepareQuery(FloatBuffer.wrap(vector));
+    }
+
+    /** It consumes {@code vector}. */
+    public QueryVector prepareQuery(FloatBuffer vector) {
         float[] rotated = rotateVector(vector);
         BitPlanes planes = BitPlanes.quantizeVector(rotated, QUERY_PLANE_COUNT);
         return new QueryVector(this, planes);
@@ -96,8 +102,11 @@ public final class VectorCodec {
     }
 
     BitPlanes readPlanes(byte[] code, int offset) {
-        float scale = (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
-        return new BitPlanes(readWords(code, offset, shifts.length), planeCount, scale);
+        return new BitPlanes(readWords(code, offset, shifts.length), planeCount, readScale(code, offset));
+    }
+
+    float readScale(byte[] code, int offset) {
+        return (float) FLOAT_VIEW.get(code, offset + shifts.length * Long.BYTES);
     }
 
     int getWordsPerPlane() {
@@ -187,8 +196,13 @@ public final class VectorCodec {
 
     /** The thread's next call overwrites the result. */
     float[] rotateVector(float[] vector) {
-        if (vector.length != dimensions) {
-            throw new IllegalArgumentException("vector has " + vector.length + " dimensions: expected " + dimensions);
+        return rotateVector(FloatBuffer.wrap(vector));
+    }
+
+    private float[] rotateVector(FloatBuffer vector) {
+        if (vector.remaining() != dimensions) {
+            throw new IllegalArgumentException(
+                    "vector has " + vector.remaining() + " dimensions: expected " + dimensions);
         }
         return rotation.rotateVector(vector);
     }

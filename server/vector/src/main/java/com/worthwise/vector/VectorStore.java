@@ -41,7 +41,6 @@ import com.worthwise.vector.search.ReplicaIndexes;
 import com.worthwise.vector.search.SearchContext;
 import com.worthwise.vector.search.VectorSearch;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -367,10 +366,10 @@ final class VectorStore implements Store, VectorSink {
                 .increment(chunks.hashes().size() - chunks.addedHashes().size());
     }
 
-    private static Collection<ChunkHash> listPreviousHashes(ChangeBatch.DocumentChange change) {
+    private static List<ChunkHash> listPreviousHashes(ChangeBatch.DocumentChange change) {
         PreviousDocument previous = change.previous();
         if (previous != null) {
-            return new ChunkList(previous.getChunkList()).collectHashes();
+            return ChunkChanges.listDistinctHashes(new ChunkList(previous.getChunkList()));
         }
         byte[] previousRow = change.previousRow();
         return previousRow == null ? List.of() : new DocumentRow(previousRow).listHashes();

@@ -1,91 +1,71 @@
 package com.worthwise.vector.extent;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 
-/** Lists the indexes of some distances in nearly ascending order, and sorts only as many as are taken. */
+/** Lists the indexes of some distances in batches. Each has larger distances than the one before, and ascending indexes. */
 final class DistanceOrder {
-    private static final int BUCKET_BITS = 8;
-    private static final int GROWTH_FACTOR = 6;
+    /** A distance that is never listed. The caller can write it to the array at any time. */
+    static final int EXCLUDED = -1;
 
-    private final int @Nullable [] selectedIndexes;
+    private static final int BUCKET_BITS = 8;
+    private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
+
     private final int[] distances;
+    private final int count;
     private final int minDistance;
     private final int shift;
-    private final int[] bucketSizes = new int[1 << BUCKET_BITS];
-    private int[] sortedIndexes = {};
-    private int position;
-    private int nextBucket;
-    private int remainingCount;
-    private long batchSize;
+    /** The last element counts the excluded distances. */
+    private final int[] bucketSizes = new int[BUCKET_COUNT + 1];
 
-    /** Lists {@code selectedIndexes}, or all indexes if that is null. It sorts about {@code expectedCount} at first. */
-    DistanceOrder(int[] allDistances, int @Nullable [] selectedIndexes, long expectedCount) {
-        this.selectedIndexes = selectedIndexes;
-        distances = selectedIndexes == null
-                ? allDistances
-                : Arrays.stream(selectedIndexes)
-                        .map(index -> allDistances[index])
-                        .toArray();
-        remainingCount = distances.length;
-        batchSize = expectedCount;
+    private int nextBucket;
+
+    /** Lists the first {@code count} of {@code distances}. */
+    DistanceOrder(int[] distances, int count) {
+        this.distances = distances;
+        this.count = count;
         int min = Integer.MAX_VALUE;
         int max = 0;
-        for (int distance : distances) {
-            min = Math.min(min, distance);
-            max = Math.max(max, distance);
+        for (int index = 0; index < count; index++) {
+            min = Math.min(min, distances[index] & Integer.MAX_VALUE);
+            max = Math.max(max, distances[index]);
         }
-        minDistance = min;
-        shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(max - min) - BUCKET_BITS);
-        for (int distance : distances) {
-            bucketSizes[(distance - min) >> shift]++;
+        minDistance = Math.min(min, max);
+        shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(max - minDistance) - BUCKET_BITS);
+        for (int index = 0; index < count; index++) {
+            bucketSizes[Math.min(((distances[index] & Integer.MAX_VALUE) - minDistance) >> shift, BUCKET_COUNT)]++;
         }
     }
 
-    boolean hasNext() {
-        return remainingCount > 0;
-    }
-
-    /** Returns the index that {@link #skipIndex} removes. There must be one. */
-    int peekIndex() {
-        return selectedIndexes == null ? peekPosition() : selectedIndexes[peekPosition()];
-    }
-
-    /** Returns the same as an index of {@link #distances}. */
-    private int peekPosition() {
-        if (position == sortedIndexes.length) {
-            sortNextBuckets();
+    /**
+     * Replaces {@code indexes} by the next batch, which ends after about {@code batchSize} indexes or where the distances fail the
+     * monotonic {@code isPromising}. Returns false if no promising distance was left.
+     */
+    boolean takeBatch(long batchSize, IntPredicate isPromising, IntArrayList indexes) {
+        int startDistance = getDistance(nextBucket);
+        int takenCount = 0;
+        while (nextBucket < BUCKET_COUNT && takenCount < batchSize && isPromising.test(getDistance(nextBucket))) {
+            takenCount += bucketSizes[nextBucket++];
         }
-        return sortedIndexes[position];
-    }
-
-    /** Returns a lower bound on the remaining distances. There must be one. */
-    int peekMinDistance() {
-        return minDistance + ((distances[peekPosition()] - minDistance) >> shift << shift);
-    }
-
-    void skipIndex() {
-        position++;
-        remainingCount--;
-    }
-
-    private void sortNextBuckets() {
-        int firstBucket = nextBucket;
-        int count = 0;
-        for (; nextBucket < bucketSizes.length && count < batchSize; nextBucket++) {
-            // From here on, the element is the bucket's next position.
-            int size = bucketSizes[nextBucket];
-            bucketSizes[nextBucket] = count;
-            count += size;
+        if (takenCount == 0) {
+            return false;
         }
-        sortedIndexes = new int[count];
-        for (int index = 0, endBucket = nextBucket; index < distances.length; index++) {
-            int bucket = (distances[index] - minDistance) >> shift;
-            if (bucket < endBucket && bucket >= firstBucket) {
-                sortedIndexes[bucketSizes[bucket]++] = index;
+        indexes.size(takenCount);
+        indexes.size(selectIndexes(startDistance, getDistance(nextBucket) - startDistance, indexes.elements()));
+        return true;
+    }
+
+    private int selectIndexes(int startDistance, int width, int[] indexes) {
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (Integer.compareUnsigned(distances[index] - startDistance, width) < 0) {
+                indexes[selectedCount++] = index;
             }
         }
-        position = 0;
-        batchSize *= GROWTH_FACTOR;
+        return selectedCount;
+    }
+
+    private int getDistance(int bucket) {
+        return minDistance + (bucket << shift);
     }
 }

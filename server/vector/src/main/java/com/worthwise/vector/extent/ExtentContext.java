@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 public final class ExtentContext extends SegmentContext {
     final VectorCodec codec;
     final VectorMetrics vectorMetrics;
+    final DistanceArrays distanceArrays;
 
     /** {@code indexThreshold} is the vector count from which a workspace gets an index. */
     public ExtentContext(
@@ -33,6 +34,7 @@ public final class ExtentContext extends SegmentContext {
                 metrics);
         this.codec = codec;
         vectorMetrics = metrics;
+        distanceArrays = new DistanceArrays();
     }
 
     /** Creates a context for the vectors of another {@code codec}, with the cache and the buffers of {@code shared}. */
@@ -40,5 +42,6 @@ public final class ExtentContext extends SegmentContext {
         super(shared, new VectorFormat(codec, indexThreshold));
         this.codec = codec;
         vectorMetrics = shared.vectorMetrics;
+        distanceArrays = shared.distanceArrays;
     }
 }

@@ -4,12 +4,11 @@ import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.file.SectionCache;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.QueryVector;
+import com.worthwise.index.Ranking;
+import com.worthwise.index.TopScores;
 import com.worthwise.protocol.text.ChunkHash;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.lang.foreign.MemorySegment;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,70 +17,92 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search of one slice. It visits the vectors in the order of their estimates from the sign plane, while they have a
- * real chance. Those in memory are scored at once. The others are refined with the second plane, and read in batches.
+ * The search of one slice. It takes the vectors with the best signs in batches, and estimates their scores from two planes. Those that
+ * may be among the target's candidates or estimates are its <i>contenders</i>, and it scores them from the best down.
+ *
+ * <p>Nearly every access to a vector is a cache miss. So a batch is in the order of its addresses, and is prefetched as a whole.
  */
 final class ExtentScan {
-    // In standard errors of an estimate.
-    private static final float SIGN_MARGIN = 2.25f;
-    private static final float ESTIMATE_MARGIN = 1.5f;
-    private static final float TWO_PLANE_MARGIN = 1.5f;
-
-    /** A record in memory costs no read, so it gets a wider margin. */
-    private static final float CACHED_MARGIN = 2.5f;
-
-    /** The best estimates are biased upward by about this much. */
-    private static final float SELECTION_BIAS = 1f;
-
+    private static final int FIRST_BATCH_FACTOR = 2;
+    private static final int BATCH_GROWTH_FACTOR = 5;
     /** The reads that the second plane spares, for each vector that the sign plane selects. */
     private static final double SPARED_READ_SHARE = 0.2;
 
-    private static final long EXPECTED_VISITS_PER_CANDIDATE = 12;
-    private static final long VISITS_PER_ESTIMATE = 4;
+    /** What a contender's estimate derives from. The numbers are in standard errors of that estimate. */
+    private enum Precision {
+        SIGNS(2.25f, 1.5f, 1),
+        TWO_PLANES(1.5f, 0, 1),
+        /** A record in memory costs no read, so it gets wider margins. */
+        TWO_PLANES_AND_RECORD(2.5f, 1, 1),
+        FULL_CODE(0, 0, 0);
+
+        /** A contender is scored if its estimate is at most this far below the last candidate's score. */
+        final float candidateMargin;
+        /** The same for the last of the target's estimates. */
+        final float estimateMargin;
+        /** The best estimates exceed their scores by about this much. */
+        final float selectionBias;
+
+        Precision(float candidateMargin, float estimateMargin, float selectionBias) {
+            this.candidateMargin = candidateMargin;
+            this.estimateMargin = estimateMargin;
+            this.selectionBias = selectionBias;
+        }
+    }
 
     private final QueryVector query;
     private final PlaneEstimator estimator;
-    private final float twoPlaneError;
     private final ScanTarget target;
+    private final @Nullable ScoreEstimates estimates;
     private final Slice slice;
-    private final List<MatchFinder> finders = new ArrayList<>();
+    /** By the number of a vector, its sign distance. It is excluded once it is scored, or known not to match. */
+    private final int[] distances;
 
-    /** The vectors of the slice are numbered consecutively. For each source, the number after that of its last one. */
-    private final int[] sourceEnds;
+    private final MatchFinder matchFinder;
+    /** The negated estimates and the numbers of the contenders, packed by {@link Ranking}. */
+    private final LongArrayList contenders = new LongArrayList();
 
-    private final Set<EntryReference.Chunk> offeredChunks = new HashSet<>();
-    private final BestScores offeredScores;
+    private final Set<EntryReference.Chunk> offeredChunks;
+    private final TopScores offeredScores;
 
-    /** The exact scores so far, in a search that also needs estimates. */
-    private final Int2IntMap scoreBitsByNumber = new Int2IntOpenHashMap(0);
+    /** The predicted score of the last candidate, or negative infinity. */
+    private float candidateBound;
+    /** The same for the last estimate, or positive infinity if the search needs none. */
+    private float estimateBound;
+
+    // The standard errors near the candidate bound.
+    private float signError;
+    private float twoPlaneError;
 
     /** The failed evaluations of liveness and filter, less the successful ones. */
     private int mismatchExcess;
 
-    /** A vector whose record is on disk. */
-    private record Contender(MatchFinder finder, int vectorIndex, int vectorNumber, float estimate, float upperBound) {}
-
-    /** Scans the documents of {@code slice} with the unsigned hashes from {@code firstHash} through {@code lastHash}. */
-    ExtentScan(QueryVector query, ScanTarget target, Slice slice, long firstHash, long lastHash) {
+    /** It overwrites {@code distances}, which must have an element for each vector of {@code slice}. */
+    ExtentScan(QueryVector query, ScanTarget target, Slice slice, int[] distances) {
         this.query = query;
         estimator = new PlaneEstimator(query);
-        twoPlaneError = estimator.getStandardError(2, 0);
         this.target = target;
+        estimates = target.getEstimates();
         this.slice = slice;
-        offeredScores = new BestScores(target.getCandidateCount());
-        sourceEnds = new int[slice.sources.size()];
-        for (VectorSource source : slice.sources) {
-            sourceEnds[finders.size()] = getSourceStart(finders.size()) + source.itemCount;
-            finders.add(new MatchFinder(slice, source, target, firstHash, lastHash));
-        }
+        this.distances = distances;
+        matchFinder = new MatchFinder(slice, target, distances);
+        offeredChunks = HashSet.newHashSet(Math.min(slice.getVectorCount(), 2 * getResultCount()));
+        offeredScores = new TopScores(target.getCandidateCount());
     }
 
-    /** Offers the target the vectors that may be among its best, or all that match if {@code exact} is set. */
-    void scanSlice(boolean exact) {
+    /**
+     * Offers the target the vectors that may be among its best, or all that match if {@code exact} is set. It skips the documents whose
+     * unsigned hashes are not from {@code firstHash} through {@code lastHash}.
+     */
+    void scanSlice(boolean exact, long firstHash, long lastHash) {
         target.checkDeadline();
         if (exact) {
+            Arrays.fill(distances, 0, slice.getVectorCount(), 0);
+            matchFinder.excludeOtherDocuments(firstHash, lastHash);
             scoreAllMatches();
         } else {
+            computeDistances();
+            matchFinder.excludeOtherDocuments(firstHash, lastHash);
             scoreBestEstimates();
         }
         long uncachedBytes = 0;
@@ -93,225 +114,311 @@ final class ExtentScan {
     }
 
     private void scoreAllMatches() {
-        List<Contender> contenders = new ArrayList<>();
-        int number = 0;
-        for (MatchFinder finder : finders) {
-            for (int index = 0; index < finder.source.itemCount; index++) {
-                contenders.add(new Contender(finder, index, number++, 0, Float.POSITIVE_INFINITY));
-            }
-            scoreContenders(contenders, null);
+        for (VectorSource source : slice.sources) {
             contenders.clear();
+            for (int index = 0; index < source.itemCount; index++) {
+                contenders.add(Ranking.packRanked(Float.NEGATIVE_INFINITY, source.firstNumber + index));
+            }
+            scoreContenders(null);
+        }
+    }
+
+    private void computeDistances() {
+        int[] numbers = SelectiveFilter.listVectorNumbers(slice, target);
+        if (numbers == null) {
+            for (VectorSource source : slice.sources) {
+                source.computeSignDistances(estimator, distances);
+            }
+            return;
+        }
+        Arrays.stream(numbers)
+                .mapToObj(slice::findVectorSource)
+                .distinct()
+                .forEach(source -> source.computeSignDistances(estimator, distances));
+        int[] selectedDistances =
+                Arrays.stream(numbers).map(number -> distances[number]).toArray();
+        Arrays.fill(distances, 0, slice.getVectorCount(), DistanceOrder.EXCLUDED);
+        for (int index = 0; index < numbers.length; index++) {
+            distances[numbers[index]] = selectedDistances[index];
         }
     }
 
     private void scoreBestEstimates() {
-        int[] distances = new int[getSourceStart(finders.size())];
-        int[] numbers = SelectiveFilter.listVectorNumbers(
-                slice, target, source -> getSourceStart(slice.sources.indexOf(source)));
-        for (int index : listSourceIndexes(numbers)) {
-            finders.get(index).source.computeSignDistances(estimator, distances, getSourceStart(index));
-        }
-        DistanceOrder order =
-                new DistanceOrder(distances, numbers, EXPECTED_VISITS_PER_CANDIDATE * target.getCandidateCount());
-        // It repeats only if contenders that were expected to fill the target turn out to be duplicates.
+        // It repeats if the prediction was far too high, as when contenders turn out to be duplicates.
         do {
-            List<Contender> contenders = refineEstimates(visitVectors(order, distances), distances);
-            // The first batch predicts the final bound from its estimates, which leaves few reads for the second.
-            int scoredCount = scoreContenders(contenders, offeredScores.createCopy());
-            scoreContenders(contenders.subList(scoredCount, contenders.size()), null);
-        } while (order.hasNext() && target.getMinScore() == Float.NEGATIVE_INFINITY);
-        ScoreEstimates estimates = target.getEstimates();
+            collectContenders();
+            readSecondPlanes();
+            prefetchRecords();
+            sortContenders(0);
+            // The first batch of reads predicts the final bound from its estimates, which leaves few for the second.
+            scoreContenders(offeredScores.createCopy());
+            scoreContenders(null);
+        } while (target.getMinScore() < candidateBound - signError);
         if (estimates != null) {
-            offerEstimates(distances, numbers, estimates);
+            offerEstimates(estimates);
         }
     }
 
-    /** Returns the indexes of the sources that hold the vectors with {@code numbers}, or all if that is null. */
-    private int[] listSourceIndexes(int @Nullable [] numbers) {
-        if (numbers != null) {
-            return Arrays.stream(numbers).map(this::findSourceIndex).distinct().toArray();
-        }
-        int[] indexes = new int[finders.size()];
-        Arrays.setAll(indexes, index -> index);
-        return indexes;
-    }
-
-    /** Scores the best vectors as well as that is possible without a read. */
-    private void offerEstimates(int[] distances, int @Nullable [] numbers, ScoreEstimates estimates) {
-        DistanceOrder order = new DistanceOrder(distances, numbers, VISITS_PER_ESTIMATE * estimates.getCapacity());
-        float margin = ESTIMATE_MARGIN * estimator.getStandardError(1, 0);
-        for (; order.hasNext(); order.skipIndex()) {
-            if (estimator.estimateFromSigns(order.peekMinDistance()) + margin < estimates.getMinScore()) {
-                return;
-            }
-            int sourceIndex = findSourceIndex(order.peekIndex());
-            int vectorIndex = order.peekIndex() - getSourceStart(sourceIndex);
-            MatchFinder finder = finders.get(sourceIndex);
-            if (finder.isKnownMismatch(vectorIndex)) {
-                continue;
-            }
-            VectorSource source = finder.source;
-            float score = Float.intBitsToFloat(
-                    scoreBitsByNumber.getOrDefault(order.peekIndex(), Float.floatToRawIntBits(Float.NaN)));
-            if (Float.isNaN(score)) {
-                score = estimateScore(source, vectorIndex, distances[order.peekIndex()], estimates.getMinScore());
-            }
-            if (score > estimates.getMinScore() && finder.findMatch(vectorIndex) != null) {
-                estimates.offerChunk(
-                        score,
-                        source.documents.getDocumentHash(source.documents.findItemDocument(vectorIndex)),
-                        source.documents.getChunkTag(vectorIndex));
-            }
-        }
-    }
-
-    /** Returns the exact score of a vector in memory that can reach {@code minScore}, and otherwise the best estimate. */
-    private float estimateScore(VectorSource source, int vectorIndex, int distance, float minScore) {
-        float estimate = source.estimateFromTwoPlanes(estimator, distance, vectorIndex);
-        if (source.hasVectorsInMemory() && !(estimate + ESTIMATE_MARGIN * twoPlaneError < minScore)) {
-            return slice.getCachedVector(source, vectorIndex).computeScore(query);
-        }
-        return Float.isNaN(estimate) ? estimator.estimateFromSigns(distance) : estimate;
-    }
-
-    /** Scores the promising vectors that are in memory, and returns the numbers of the other promising ones. */
-    private IntList visitVectors(DistanceOrder order, int[] distances) {
-        IntList unreadNumbers = new IntArrayList();
-        BestScores prediction = offeredScores.createCopy();
-        float bound = Float.NEGATIVE_INFINITY;
-        float error = estimator.getStandardError(1, 0);
-        for (; order.hasNext(); order.skipIndex()) {
-            if (Math.max(target.getMinScore(), prediction.getBound()) > bound) {
-                bound = Math.max(target.getMinScore(), prediction.getBound());
-                error = estimator.getStandardError(1, bound);
-            }
-            float estimate = estimator.estimateFromSigns(order.peekMinDistance());
-            if (estimate + SIGN_MARGIN * error < bound) {
-                break;
-            }
-            int sourceIndex = findSourceIndex(order.peekIndex());
-            int vectorIndex = order.peekIndex() - getSourceStart(sourceIndex);
-            MatchFinder finder = finders.get(sourceIndex);
-            if (finder.isKnownMismatch(vectorIndex)) {
-                continue;
-            }
-            if (finder.source.hasVectorsInMemory()) {
-                // The second plane rejects most vectors for a fraction of the cache misses of a record.
-                float refinedEstimate = bound == Float.NEGATIVE_INFINITY
-                        ? Float.NaN
-                        : finder.source.estimateFromTwoPlanes(estimator, distances[order.peekIndex()], vectorIndex);
-                if (!(refinedEstimate + CACHED_MARGIN * twoPlaneError < bound)) {
-                    prediction.addScore(scoreCachedVector(finder, vectorIndex, order.peekIndex()));
+    private void collectContenders() {
+        contenders.clear();
+        TopScores candidateScores = new TopScores(target.getCandidateCount());
+        TopScores estimateScores = estimates == null ? null : new TopScores(estimates.getCapacity());
+        updateBounds(candidateScores, estimateScores);
+        DistanceOrder order = new DistanceOrder(distances, slice.getVectorCount());
+        IntArrayList numbers = new IntArrayList();
+        for (long batchSize = (long) FIRST_BATCH_FACTOR * getResultCount();
+                order.takeBatch(
+                        batchSize,
+                        distance -> isContender(Precision.SIGNS, estimator.estimateFromSigns(distance)),
+                        numbers);
+                batchSize *= BATCH_GROWTH_FACTOR) {
+            int startIndex = contenders.size();
+            addContenders(numbers);
+            sortContenders(startIndex);
+            for (int index = startIndex; index < contenders.size(); index++) {
+                int number = (int) contenders.getLong(index);
+                VectorSource source = slice.findVectorSource(number);
+                Precision precision = getPrecision(source);
+                float score = getEstimate(index) - precision.selectionBias * getError(precision);
+                if (score > Math.min(candidateBound, estimateBound) && findMatch(source, number) != null) {
+                    candidateScores.addScore(score);
+                    if (estimateScores != null) {
+                        estimateScores.addScore(score);
+                    }
+                    updateBounds(candidateScores, estimateScores);
                 }
-            } else if (estimate - SELECTION_BIAS * error <= bound) {
-                unreadNumbers.add(order.peekIndex());
-            } else if (finder.findMatch(vectorIndex) != null) {
-                prediction.addScore(estimate - SELECTION_BIAS * error);
-                unreadNumbers.add(order.peekIndex());
             }
         }
-        return unreadNumbers;
     }
 
-    /** Returns the score if the vector was offered, and otherwise negative infinity. */
-    private float scoreCachedVector(MatchFinder finder, int vectorIndex, int vectorNumber) {
-        // Scoring is cheaper than matching, so it comes first unless most vectors fail to match.
-        if (mismatchExcess > 0 && findMatch(finder, vectorIndex) == null) {
-            return Float.NEGATIVE_INFINITY;
+    private void updateBounds(TopScores candidateScores, @Nullable TopScores estimateScores) {
+        candidateBound = Math.max(target.getMinScore(), candidateScores.getMinScore());
+        estimateBound = estimates == null || estimateScores == null
+                ? Float.POSITIVE_INFINITY
+                : Math.max(estimates.getMinScore(), estimateScores.getMinScore());
+        signError = estimator.getStandardError(1, candidateBound);
+        twoPlaneError = estimator.getStandardError(2, candidateBound);
+    }
+
+    /** {@code numbers} must ascend. */
+    private void addContenders(IntArrayList numbers) {
+        for (int start = 0, end; start < numbers.size(); start = end) {
+            VectorSource source = slice.findVectorSource(numbers.getInt(start));
+            if (!source.hasVectorsInMemory()) {
+                slice.findCachedSecondPlane(source);
+            }
+            for (end = start; end < numbers.size() && source.hasNumber(numbers.getInt(end)); end++) {
+                source.prefetchEstimate(estimator, numbers.getInt(end));
+            }
+            Precision precision = getPrecision(source);
+            for (int index = start; index < end; index++) {
+                int number = numbers.getInt(index);
+                float estimate = estimateScore(source, precision, number);
+                if (isContender(precision, estimate)) {
+                    contenders.add(Ranking.packRanked(-estimate, number));
+                }
+            }
         }
-        VectorBytes vector = slice.getCachedVector(finder.source, vectorIndex);
-        float score = vector.computeScore(query);
-        if (target.getEstimates() != null) {
-            scoreBitsByNumber.put(vectorNumber, Float.floatToRawIntBits(score));
+    }
+
+    private float estimateScore(VectorSource source, Precision precision, int number) {
+        return switch (precision) {
+            case SIGNS -> estimator.estimateFromSigns(distances[number]);
+            case TWO_PLANES, TWO_PLANES_AND_RECORD ->
+                source.estimateFromTwoPlanes(estimator, distances[number], number);
+            case FULL_CODE ->
+                slice.getCachedVector(source, number - source.firstNumber).computeScore(query);
+        };
+    }
+
+    /** Reads the second planes that cost less than the records that they spare, and improves the estimates with them. */
+    private void readSecondPlanes() {
+        int[] countsBySource = new int[slice.sources.size()];
+        IntArrayList coarseIndexes = new IntArrayList();
+        for (int index = 0; index < contenders.size(); index++) {
+            int number = (int) contenders.getLong(index);
+            VectorSource source = slice.findVectorSource(number);
+            if (distances[number] != DistanceOrder.EXCLUDED && getPrecision(source) == Precision.SIGNS) {
+                coarseIndexes.add(index);
+                countsBySource[source.sourceIndex] +=
+                        mayBeCandidate(Precision.SIGNS, getEstimate(index), candidateBound) ? 1 : 0;
+            }
         }
-        Slice.Location location = score < target.getMinScore() ? null : findMatch(finder, vectorIndex);
-        return location != null && offerVector(location, vector, score) ? score : Float.NEGATIVE_INFINITY;
-    }
-
-    private Slice.@Nullable Location findMatch(MatchFinder finder, int vectorIndex) {
-        Slice.Location location = finder.findMatch(vectorIndex);
-        mismatchExcess += location == null ? 1 : -1;
-        return location;
-    }
-
-    /** Returns the vectors with {@code numbers}, in descending order of their upper bounds. */
-    private List<Contender> refineEstimates(IntList numbers, int[] distances) {
-        int[] countsBySource = new int[finders.size()];
-        numbers.forEach(number -> countsBySource[findSourceIndex(number)]++);
-        for (int index = 0; index < countsBySource.length; index++) {
-            if (countsBySource[index] > 0) {
+        if (coarseIndexes.isEmpty()) {
+            return;
+        }
+        for (VectorSource source : slice.sources) {
+            if (countsBySource[source.sourceIndex] > 0) {
                 slice.requestSecondPlane(
-                        finders.get(index).source,
-                        SPARED_READ_SHARE * countsBySource[index] * SectionCache.READ_COST_BYTES);
+                        source, SPARED_READ_SHARE * countsBySource[source.sourceIndex] * SectionCache.READ_COST_BYTES);
             }
         }
         slice.readRequestedSections();
-        List<Contender> contenders = new ArrayList<>(numbers.size());
-        numbers.forEach(number -> {
-            int sourceIndex = findSourceIndex(number);
-            int vectorIndex = number - getSourceStart(sourceIndex);
-            MemorySegment secondPlane = finders.get(sourceIndex).source.secondPlane;
-            float estimate = secondPlane == null
-                    ? estimator.estimateFromSigns(distances[number])
-                    : estimator.estimateFromTwoPlanes(distances[number], secondPlane, vectorIndex);
-            float margin = secondPlane == null
-                    ? SIGN_MARGIN * estimator.getStandardError(1, estimate)
-                    : TWO_PLANE_MARGIN * estimator.getStandardError(2, estimate);
-            contenders.add(new Contender(finders.get(sourceIndex), vectorIndex, number, estimate, estimate + margin));
-        });
-        contenders.sort((left, right) -> Float.compare(right.upperBound, left.upperBound));
-        return contenders;
+        for (int coarse = 0; coarse < coarseIndexes.size(); coarse++) {
+            int index = coarseIndexes.getInt(coarse);
+            int number = (int) contenders.getLong(index);
+            VectorSource source = slice.findVectorSource(number);
+            contenders.set(index, Ranking.packRanked(-estimateScore(source, getPrecision(source), number), number));
+        }
     }
 
-    /** Scores the leading {@code contenders} that can exceed the bound, with one batch of reads, and returns their number. */
-    private int scoreContenders(List<Contender> contenders, @Nullable BestScores prediction) {
-        List<Slice.Location> unreadLocations = new ArrayList<>();
-        int count = 0;
-        for (Contender contender : contenders) {
-            if (contender.upperBound < target.getMinScore()
-                    || (prediction != null && contender.upperBound < prediction.getBound())) {
-                break;
+    private void prefetchRecords() {
+        for (int index = 0; index < contenders.size(); index++) {
+            int number = (int) contenders.getLong(index);
+            VectorSource source = slice.findVectorSource(number);
+            Precision precision = getPrecision(source);
+            // The bounds are conservative, so those just above them are rarely scored.
+            if (distances[number] != DistanceOrder.EXCLUDED
+                    && isContender(precision, getEstimate(index) - precision.selectionBias * getError(precision))) {
+                source.prefetchRecord(estimator, number);
             }
-            count++;
-            if (contender.finder.source.hasVectorsInMemory()) {
-                scoreCachedVector(contender.finder, contender.vectorIndex, contender.vectorNumber);
+        }
+    }
+
+    /** Scores the contenders that can exceed the target's bound and that of {@code prediction}, with one batch of reads. */
+    private void scoreContenders(@Nullable TopScores prediction) {
+        List<Slice.Location> unreadLocations = new ArrayList<>();
+        for (int index = 0; index < contenders.size(); index++) {
+            int number = (int) contenders.getLong(index);
+            if (distances[number] == DistanceOrder.EXCLUDED) {
                 continue;
             }
-            Slice.Location location = contender.finder.findMatch(contender.vectorIndex);
-            if (location != null) {
-                unreadLocations.add(location);
-                if (prediction != null) {
-                    prediction.addScore(contender.estimate);
+            VectorSource source = slice.findVectorSource(number);
+            float bound = Math.max(
+                    target.getMinScore(), prediction == null ? Float.NEGATIVE_INFINITY : prediction.getMinScore());
+            float score = getEstimate(index);
+            if (!mayBeCandidate(getPrecision(source), score, bound)) {
+                continue;
+            }
+            if (source.hasVectorsInMemory()) {
+                score = scoreCachedVector(source, number);
+            } else {
+                EntryReference header = findMatch(source, number);
+                if (header == null) {
+                    continue;
                 }
+                distances[number] = DistanceOrder.EXCLUDED;
+                unreadLocations.add(new Slice.Location(source, number - source.firstNumber, header));
+            }
+            if (prediction != null) {
+                prediction.addScore(score);
             }
         }
         slice.readVectors(
-                unreadLocations, (location, vector) -> offerVector(location, vector, vector.computeScore(query)));
-        return count;
+                unreadLocations,
+                (location, vector) -> offerVector(
+                        location.source(),
+                        location.vectorIndex(),
+                        location.header(),
+                        vector,
+                        vector.computeScore(query)));
     }
 
-    private boolean offerVector(Slice.Location location, VectorBytes vector, float score) {
-        ChunkHash hash = vector.getHash();
-        EntryReference header = location.header();
-        if (score < target.getMinScore()
-                || !header.keepsItem(location.source(), hash)
-                || !offeredChunks.add(new EntryReference.Chunk(header, hash))) {
+    /** Offers the contenders that are not scored yet, as precisely as that is possible without a read. */
+    private void offerEstimates(ScoreEstimates results) {
+        for (int index = 0; index < contenders.size(); index++) {
+            int number = (int) contenders.getLong(index);
+            if (distances[number] == DistanceOrder.EXCLUDED) {
+                continue;
+            }
+            VectorSource source = slice.findVectorSource(number);
+            Precision precision = getPrecision(source);
+            float estimate = getEstimate(index);
+            if (source.hasVectorsInMemory()) {
+                if (estimate + precision.estimateMargin * getError(precision) > results.getMinScore()) {
+                    scoreCachedVector(source, number);
+                }
+            } else if (estimate > results.getMinScore() && findMatch(source, number) != null) {
+                offerEstimate(source, number - source.firstNumber, estimate);
+            }
+        }
+    }
+
+    /** Returns the score if the vector was offered, and otherwise negative infinity. */
+    private float scoreCachedVector(VectorSource source, int number) {
+        // Scoring is cheaper than matching, so it comes first unless most vectors fail to match.
+        if (mismatchExcess > 0 && findMatch(source, number) == null) {
+            return Float.NEGATIVE_INFINITY;
+        }
+        int vectorIndex = number - source.firstNumber;
+        VectorBytes vector = slice.getCachedVector(source, vectorIndex);
+        float score = vector.computeScore(query);
+        EntryReference header = isUseful(score) ? findMatch(source, number) : null;
+        distances[number] = DistanceOrder.EXCLUDED;
+        return header != null && offerVector(source, vectorIndex, header, vector, score)
+                ? score
+                : Float.NEGATIVE_INFINITY;
+    }
+
+    private boolean offerVector(
+            VectorSource source, int vectorIndex, EntryReference header, VectorBytes vector, float score) {
+        if (!isUseful(score)) {
             return false;
         }
-        target.offerCandidate(score, header.getKey(), hash, header.getVersion());
-        offeredScores.addScore(score);
-        return true;
-    }
-
-    private int getSourceStart(int sourceIndex) {
-        return sourceIndex == 0 ? 0 : sourceEnds[sourceIndex - 1];
-    }
-
-    private int findSourceIndex(int vectorNumber) {
-        int low = 0;
-        for (int count = sourceEnds.length; count > 1; count -= count / 2) {
-            low += sourceEnds[low + count / 2 - 1] <= vectorNumber ? count / 2 : 0;
+        ChunkHash hash = vector.getHash();
+        if (!header.keepsItem(source, hash)) {
+            return false;
         }
-        return low;
+        boolean candidate = score >= target.getMinScore();
+        if (candidate && !offeredChunks.add(new EntryReference.Chunk(header, hash))) {
+            return false;
+        }
+        offerEstimate(source, vectorIndex, score);
+        if (candidate) {
+            target.offerCandidate(score, header.getKey(), hash, header.getVersion());
+            offeredScores.addScore(score);
+        }
+        return candidate;
+    }
+
+    private void offerEstimate(VectorSource source, int vectorIndex, float score) {
+        if (estimates != null && score > estimates.getMinScore()) {
+            estimates.offerChunk(
+                    score,
+                    source.documents.getDocumentHash(source.documents.findItemDocument(vectorIndex)),
+                    source.documents.getChunkTag(vectorIndex));
+        }
+    }
+
+    private @Nullable EntryReference findMatch(VectorSource source, int number) {
+        EntryReference header = matchFinder.findMatch(source, number);
+        mismatchExcess += header == null ? 1 : -1;
+        return header;
+    }
+
+    private boolean isUseful(float score) {
+        return score >= target.getMinScore() || (estimates != null && score > estimates.getMinScore());
+    }
+
+    private boolean isContender(Precision precision, float estimate) {
+        return mayBeCandidate(precision, estimate, candidateBound)
+                || estimate + precision.estimateMargin * getError(precision) >= estimateBound;
+    }
+
+    private boolean mayBeCandidate(Precision precision, float estimate, float bound) {
+        return estimate + precision.candidateMargin * getError(precision) >= bound;
+    }
+
+    private static Precision getPrecision(VectorSource source) {
+        if (source.hasVectorsInMemory()) {
+            return source.hasTwoPlanesInMemory() ? Precision.TWO_PLANES_AND_RECORD : Precision.FULL_CODE;
+        }
+        return source.hasTwoPlanesInMemory() ? Precision.TWO_PLANES : Precision.SIGNS;
+    }
+
+    private float getError(Precision precision) {
+        return precision == Precision.SIGNS ? signError : twoPlaneError;
+    }
+
+    private int getResultCount() {
+        return Math.max(target.getCandidateCount(), estimates == null ? 0 : estimates.getCapacity());
+    }
+
+    private float getEstimate(int contenderIndex) {
+        return -Ranking.getValue(contenders.getLong(contenderIndex));
+    }
+
+    private void sortContenders(int startIndex) {
+        Arrays.sort(contenders.elements(), startIndex, contenders.size());
     }
 }

@@ -1,6 +1,7 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.protocol.text.ChunkHash;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ public interface ScanTarget {
     /** Returns the score below which a candidate is of no use, or negative infinity until it has its candidate count. */
     float getMinScore();
 
-    boolean matchesAccess(ByteString encodedAccess);
+    boolean matchesAccess(DocumentList documents, int documentIndex);
 
     /** Returns false if the search is limited to documents with other hashes. */
     default boolean matchesDocumentHash(long documentHash) {

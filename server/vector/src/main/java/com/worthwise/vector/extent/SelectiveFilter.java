@@ -6,7 +6,6 @@ import com.worthwise.extent.EntryReference;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +25,9 @@ final class SelectiveFilter {
 
     /**
      * Returns the numbers of all vectors of the documents that have a matching header in any layer, or null if the filter is not
-     * selective. {@code firstNumbers} gives the number of the first vector of a source.
+     * selective.
      */
-    static int @Nullable [] listVectorNumbers(
-            Slice slice, ScanTarget target, ToIntFunction<VectorSource> firstNumbers) {
+    static int @Nullable [] listVectorNumbers(Slice slice, ScanTarget target) {
         if (!isSelective(slice, target)) {
             return null;
         }
@@ -45,13 +43,13 @@ final class SelectiveFilter {
                         || mismatchedAccessIds.contains(documents.getAccessId(index))) {
                     continue;
                 }
-                if (!target.matchesAccess(documents.getAccess(index))) {
+                if (!target.matchesAccess(documents, index)) {
                     if (mismatchedAccessIds.size() < MAX_MEMOIZED_COUNT) {
                         mismatchedAccessIds.add(documents.getAccessId(index));
                     }
                 } else if (documentHashes.add(documents.getDocumentHash(index))) {
                     for (EntryReference entry : slice.listEntries(documents.getDocumentHash(index))) {
-                        addNumbers(entry, firstNumbers.applyAsInt((VectorSource) entry.source()), numbers);
+                        addNumbers(entry, ((VectorSource) entry.source()).firstNumber, numbers);
                     }
                 }
             }
@@ -82,7 +80,7 @@ final class SelectiveFilter {
             for (; index < documents.getDocumentCount(); index += documentCount / SAMPLE_COUNT) {
                 if (documents.getVersion(index) != DocumentEntry.NO_HEADER
                         && target.matchesDocumentHash(documents.getDocumentHash(index))
-                        && target.matchesAccess(documents.getAccess(index))) {
+                        && target.matchesAccess(documents, index)) {
                     return false;
                 }
             }

@@ -1,6 +1,8 @@
 package com.worthwise.vector.extent;
 
 import com.worthwise.extent.BufferedDocuments;
+import com.worthwise.extent.DocumentEntry;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.StoredDocuments;
@@ -13,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -50,6 +53,8 @@ final class Slice implements AutoCloseable {
     private byte[] record = {};
 
     private long[] firstDocumentHashes = {};
+    private int[] firstNumbers = {};
+    private int vectorCount;
     private long recordReadCost;
     private int cachedVectorCount;
     private int scannedCount;
@@ -75,14 +80,13 @@ final class Slice implements AutoCloseable {
         }
         readRequestedSections();
         for (BufferedDocuments documents : view.bufferedDocuments) {
-            sources.add(new VectorSource(layerEnds.size(), documents, null));
+            addSource(documents, null);
             layerEnds.add(sources.size());
         }
         for (List<Extent> extents : extentsBySegment) {
             for (Extent extent : extents) {
                 MemorySegment head = sections.remove();
-                VectorSource source = new VectorSource(
-                        layerEnds.size(), new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
+                VectorSource source = addSource(new StoredDocuments(view.workspaceKey, head.asByteBuffer()), extent);
                 MemorySegment tail = head.asSlice(extent.documentBytes());
                 if (extent.hasPlanesInHead() && tail.byteSize() > 0) {
                     source.signPlane = tail;
@@ -93,7 +97,6 @@ final class Slice implements AutoCloseable {
                 source.records = !extent.hasPlanes() && tail.byteSize() == extent.getSizeBytes(Extent.Section.RECORDS)
                         ? tail
                         : findCachedSection(extent, Extent.Section.RECORDS);
-                sources.add(source);
             }
             layerEnds.add(sources.size());
         }
@@ -101,23 +104,47 @@ final class Slice implements AutoCloseable {
         for (int index = view.bufferedDocuments.size(); index < sources.size(); index++) {
             firstDocumentHashes[index] = sources.get(index).getExtent().firstDocumentHash();
         }
+        firstNumbers = new int[sources.size()];
+        Arrays.setAll(firstNumbers, index -> sources.get(index).firstNumber);
+    }
+
+    private VectorSource addSource(DocumentList documents, @Nullable Extent extent) {
+        VectorSource source = new VectorSource(sources.size(), vectorCount, layerEnds.size(), documents, extent);
+        sources.add(source);
+        vectorCount += source.itemCount;
+        return source;
+    }
+
+    int getVectorCount() {
+        return vectorCount;
+    }
+
+    VectorSource findVectorSource(int number) {
+        int low = 0;
+        for (int count = firstNumbers.length; count > 1; count -= count / 2) {
+            low += firstNumbers[low + count / 2] <= number ? count / 2 : 0;
+        }
+        return sources.get(low);
+    }
+
+    /** Provides the second plane of {@code source}, which must be an extent with planes, if it is cached. */
+    void findCachedSecondPlane(VectorSource source) {
+        // Only once, because the estimates of one source must have one precision.
+        if (source.secondPlane == null && !source.secondPlaneUncached) {
+            source.secondPlane = findCachedSection(source.getExtent(), Extent.Section.SECOND_PLANE);
+            source.secondPlaneUncached = source.secondPlane == null;
+        }
     }
 
     /**
-     * Provides the second plane of {@code source} after {@link #readRequestedSections}, if it is cached or costs less
-     * than the {@code savedCost} of the record reads that it is expected to spare.
+     * Provides the uncached second plane of {@code source} after {@link #readRequestedSections}, if it costs less than the
+     * {@code savedCost} of the record reads that it is expected to spare.
      */
     void requestSecondPlane(VectorSource source, double savedCost) {
         Extent extent = source.getExtent();
-        if (source.secondPlane != null) {
-            return;
-        }
         if (savedCost > SectionCache.READ_COST_BYTES + extent.secondPlaneBytes()) {
             source.secondPlane = requestSection(extent, Extent.Section.SECOND_PLANE);
-            return;
-        }
-        source.secondPlane = findCachedSection(extent, Extent.Section.SECOND_PLANE);
-        if (source.secondPlane == null) {
+        } else {
             context.proposeLoad(extent.getSection(Extent.Section.SECOND_PLANE), savedCost, view.logRate);
         }
     }
@@ -130,16 +157,38 @@ final class Slice implements AutoCloseable {
     List<EntryReference> listEntries(long documentHash) {
         List<EntryReference> entries = new ArrayList<>(4);
         for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
-            if (layerEnds.getInt(layerIndex) > (layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1))) {
+            if (layerEnds.getInt(layerIndex) > getLayerStart(layerIndex)) {
                 findSource(layerIndex, documentHash).addEntries(documentHash, entries);
             }
         }
         return entries;
     }
 
+    /** Returns the newest header of a document of {@code holder}, or null. It searches no layer below that header's. */
+    @Nullable
+    EntryReference findHeader(VectorSource holder, int documentIndex) {
+        long documentHash = holder.documents.getDocumentHash(documentIndex);
+        for (int layerIndex = 0; layerIndex < layerEnds.size(); layerIndex++) {
+            if (layerEnds.getInt(layerIndex) > getLayerStart(layerIndex)) {
+                VectorSource source = layerIndex == holder.layerIndex ? holder : findSource(layerIndex, documentHash);
+                int index = layerIndex == holder.layerIndex
+                        ? documentIndex
+                        : source.documents.findSameDocument(holder.documents, documentIndex);
+                if (index >= 0 && source.documents.getVersion(index) != DocumentEntry.NO_HEADER) {
+                    return new EntryReference(source, index);
+                }
+            }
+        }
+        return null;
+    }
+
+    private int getLayerStart(int layerIndex) {
+        return layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1);
+    }
+
     /** Returns the only source of a layer that can have {@code documentHash}. */
     private VectorSource findSource(int layerIndex, long documentHash) {
-        int low = layerIndex == 0 ? 0 : layerEnds.getInt(layerIndex - 1);
+        int low = getLayerStart(layerIndex);
         for (int count = layerEnds.getInt(layerIndex) - low; count > 1; count -= count / 2) {
             low += Long.compareUnsigned(firstDocumentHashes[low + count / 2], documentHash) <= 0 ? count / 2 : 0;
         }

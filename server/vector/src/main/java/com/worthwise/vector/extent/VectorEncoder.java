@@ -1,6 +1,7 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.BufferedDocuments;
 import com.worthwise.extent.DocumentEntry;
 import com.worthwise.extent.ExtentEntry;
 import com.worthwise.extent.ExtentFormat;
@@ -30,6 +31,8 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
 
     private final VectorCodec codec;
     private final RecordCodec records;
+    private final ValueArrays values = new ValueArrays();
+    private final List<byte[]> vectors = new ArrayList<>();
     private final List<Segment> segments;
     private final int maxSplitWorkspaceSize;
 
@@ -45,7 +48,13 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
 
     @Override
     public ExtentFormat.ItemReader createReader(Segment input) {
-        return new VectorReader(codec);
+        return new VectorReader(codec, values);
+    }
+
+    @Override
+    public byte[] readBufferedItem(BufferedDocuments documents, int itemIndex) {
+        return values.copyValue(
+                documents.getItemArray(itemIndex), documents.getItemStart(itemIndex), documents.getItemEnd(itemIndex));
     }
 
     @Override
@@ -57,8 +66,8 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
     @Override
     public ExtentEntry.Layout writeItems(
             ByteString workspaceKey, List<DocumentEntry> entries, boolean endsWorkspace, ExtentFormat.BlockSink sink) {
-        List<byte[]> vectors = new ArrayList<>();
-        entries.forEach(entry -> vectors.addAll(entry.items));
+        vectors.clear();
+        entries.forEach(entry -> entry.items.forEach(vectors::add));
         workspaceVectorCount += vectors.size();
         int valueBytes = 0;
         for (byte[] vector : vectors) {
@@ -81,14 +90,10 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
         if (hasPlanes) {
             byte[] signPlane = new byte[PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES];
             byte[] secondPlane = new byte[PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES];
+            MemorySegment signs = MemorySegment.ofArray(signPlane);
+            MemorySegment seconds = MemorySegment.ofArray(secondPlane);
             for (int index = 0; index < vectors.size(); index++) {
-                PlaneEstimator.writePlanes(
-                        codec,
-                        vectors.get(index),
-                        VectorRows.CODE_OFFSET,
-                        index,
-                        MemorySegment.ofArray(signPlane),
-                        MemorySegment.ofArray(secondPlane));
+                PlaneEstimator.writePlanes(codec, vectors.get(index), VectorRows.CODE_OFFSET, index, signs, seconds);
             }
             sink.writeBlock(signPlane);
             sink.writeBlock(secondPlane);
@@ -96,6 +101,7 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
         }
         for (byte[] vector : vectors) {
             sink.writeBlock(records.encodeRecord(layout, recordBytes, valueBytes, vector));
+            values.returnArray(vector);
         }
         return new ExtentEntry.Layout(layout.variant, sizes);
     }

@@ -30,7 +30,7 @@ record VectorFormat(VectorCodec codec, int indexThreshold) implements ExtentForm
 
     @Override
     public ItemReader createReader(Segment segment) {
-        return new VectorReader(codec);
+        return new VectorReader(codec, new ValueArrays());
     }
 
     @Override

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the records of consecutive extents. */
 final class VectorReader implements ExtentFormat.ItemReader {
     private final RecordCodec recordCodec;
+    private final ValueArrays values;
     private @Nullable Extent currentExtent;
     private @Nullable MemorySegment signPlane;
     private @Nullable MemorySegment secondPlane;
     private byte[] record = {};
 
-    VectorReader(VectorCodec codec) {
+    VectorReader(VectorCodec codec, ValueArrays values) {
+        this.values = values;
         recordCodec = new RecordCodec(codec);
     }
 
@@ -43,9 +45,8 @@ final class VectorReader implements ExtentFormat.ItemReader {
         List<byte[]> vectors = new ArrayList<>(endIndex - firstIndex);
         for (int index = firstIndex; index < endIndex; index++) {
             blocks.readBlock(extent.getRecordOffset(index), record);
-            vectors.add(recordCodec
-                    .decodeRecord(extent, record, index, signPlane, secondPlane)
-                    .clone());
+            byte[] value = recordCodec.decodeRecord(extent, record, index, signPlane, secondPlane);
+            vectors.add(values.copyValue(value, 0, value.length));
         }
         return vectors;
     }

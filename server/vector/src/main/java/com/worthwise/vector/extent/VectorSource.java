@@ -21,10 +21,19 @@ final class VectorSource extends DocumentSource {
     @Nullable
     MemorySegment records;
 
+    boolean secondPlaneUncached;
+
+    /** In {@link Slice#sources}. */
+    final int sourceIndex;
+    /** The vectors of a slice are numbered consecutively. */
+    final int firstNumber;
+
     private final @Nullable Extent extent;
 
-    VectorSource(int layerIndex, DocumentList documents, @Nullable Extent extent) {
+    VectorSource(int sourceIndex, int firstNumber, int layerIndex, DocumentList documents, @Nullable Extent extent) {
         super(layerIndex, documents);
+        this.sourceIndex = sourceIndex;
+        this.firstNumber = firstNumber;
         this.extent = extent;
         signPlane = documents instanceof BufferedDocuments buffered ? buffered.getSummary() : null;
     }
@@ -38,34 +47,62 @@ final class VectorSource extends DocumentSource {
         return extent == null || records != null;
     }
 
-    /** Returns the estimate from two planes, or NaN if the second is not in memory or a full code is as cheap. */
-    float estimateFromTwoPlanes(PlaneEstimator estimator, int signDistance, int vectorIndex) {
-        if (secondPlane != null) {
-            return estimator.estimateFromTwoPlanes(signDistance, secondPlane, vectorIndex);
-        }
-        return records == null || getExtent().layout() != Extent.Layout.PACKED
-                ? Float.NaN
-                : estimator.estimateFromPackedCode(
-                        signDistance, records, (long) vectorIndex * getExtent().recordBytes() + VectorRows.CODE_OFFSET);
+    boolean hasNumber(int number) {
+        return number >= firstNumber && number - firstNumber < itemCount;
     }
 
-    /** Writes the distance of each vector to {@code distances}, from {@code startIndex} on. */
-    void computeSignDistances(PlaneEstimator estimator, int[] distances, int startIndex) {
+    /** Returns false also if a full code is as cheap to score. */
+    boolean hasTwoPlanesInMemory() {
+        return secondPlane != null || (records != null && getExtent().layout() == Extent.Layout.PACKED);
+    }
+
+    /** Prefetches what the estimate of a vector reads. */
+    void prefetchEstimate(PlaneEstimator estimator, int number) {
+        if (secondPlane != null) {
+            estimator.prefetchSecondPlane(secondPlane, number - firstNumber);
+        } else if (records != null) {
+            estimator.prefetchPackedPlanes(records, getRecordOffset(number) + VectorRows.CODE_OFFSET);
+        }
+    }
+
+    void prefetchRecord(PlaneEstimator estimator, int number) {
+        if (records != null) {
+            estimator.prefetchBytes(
+                    records, getRecordOffset(number), getExtent().recordBytes());
+        }
+    }
+
+    /** It requires {@link #hasTwoPlanesInMemory}. */
+    float estimateFromTwoPlanes(PlaneEstimator estimator, int signDistance, int number) {
+        return secondPlane != null
+                ? estimator.estimateFromTwoPlanes(signDistance, secondPlane, number - firstNumber)
+                : estimator.estimateFromPackedCode(
+                        signDistance,
+                        Objects.requireNonNull(records),
+                        getRecordOffset(number) + VectorRows.CODE_OFFSET);
+    }
+
+    private long getRecordOffset(int number) {
+        return (long) (number - firstNumber) * getExtent().recordBytes();
+    }
+
+    /** Writes the distance of each vector to {@code distances}, at its number. */
+    void computeSignDistances(PlaneEstimator estimator, int[] distances) {
         if (signPlane != null) {
-            estimator.computeSignDistances(signPlane, distances, startIndex, itemCount);
+            estimator.computeSignDistances(signPlane, distances, firstNumber, itemCount);
         } else if (records != null && itemCount > 0) {
             estimator.computeSignDistances(
                     records.asSlice(VectorRows.CODE_OFFSET),
                     getExtent().recordBytes(),
                     distances,
-                    startIndex,
+                    firstNumber,
                     itemCount);
         } else if (documents instanceof BufferedDocuments buffered) {
             estimator.computeSignDistances(
                     buffered::getItemArray,
                     index -> buffered.getItemStart(index) + VectorRows.CODE_OFFSET,
                     distances,
-                    startIndex,
+                    firstNumber,
                     itemCount);
         }
     }

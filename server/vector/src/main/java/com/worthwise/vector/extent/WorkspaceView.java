@@ -21,6 +21,8 @@ public final class WorkspaceView extends WorkspaceLayers {
     final double logRate;
 
     final boolean coversWorkspace;
+    /** For each of the {@link #ranges}, or null until they are needed. */
+    private @Nullable List<List<Extent>> extentsBySegment;
 
     /** The view is valid for the documents with the distinct {@code documentHashes}, or for all if that is null. */
     WorkspaceView(
@@ -40,7 +42,13 @@ public final class WorkspaceView extends WorkspaceLayers {
      * if fewer than its candidate count pass its filter.
      */
     public boolean findCandidates(QueryVector query, boolean exact, ScanTarget target) {
-        List<Extent> extents = listExtents();
+        long totalBytes = 0;
+        for (List<Extent> extents : listExtentsBySegment()) {
+            for (Extent extent : extents) {
+                totalBytes += getScannedBytes(extent);
+            }
+        }
+        List<Extent> extents = totalBytes < MAX_SLICE_BYTES ? new ArrayList<>() : listExtents();
         extents.sort((left, right) -> Long.compareUnsigned(left.firstDocumentHash(), right.firstDocumentHash()));
         long firstHash = 0;
         long sliceBytes = 0;
@@ -50,7 +58,7 @@ public final class WorkspaceView extends WorkspaceLayers {
                 firstHash = extent.firstDocumentHash();
                 sliceBytes = 0;
             }
-            sliceBytes += extent.getSizeBytes(Extent.Section.HEAD) + extent.signPlaneBytes();
+            sliceBytes += getScannedBytes(extent);
         }
         scanSlice(query, exact, target, firstHash, -1);
         return target.getMinScore() == Float.NEGATIVE_INFINITY;
@@ -69,23 +77,43 @@ public final class WorkspaceView extends WorkspaceLayers {
         }
     }
 
+    private static long getScannedBytes(Extent extent) {
+        return (long) extent.getSizeBytes(Extent.Section.HEAD) + extent.signPlaneBytes();
+    }
+
+    private List<List<Extent>> listExtentsBySegment() {
+        if (extentsBySegment == null) {
+            extentsBySegment = new ArrayList<>(ranges.size());
+            for (Segment.ExtentRange range : ranges) {
+                extentsBySegment.add(Extent.listExtents(range.segment(), range.startIndex(), range.endIndex()));
+            }
+        }
+        return extentsBySegment;
+    }
+
     private List<Extent> listExtents() {
         List<Extent> extents = new ArrayList<>();
-        for (Segment.ExtentRange range : ranges) {
-            extents.addAll(Extent.listExtents(range.segment(), range.startIndex(), range.endIndex()));
-        }
+        listExtentsBySegment().forEach(extents::addAll);
         return extents;
     }
 
     private void scanSlice(QueryVector query, boolean exact, ScanTarget target, long firstHash, long lastHash) {
-        List<List<Extent>> extentsBySegment = new ArrayList<>(ranges.size());
-        for (Segment.ExtentRange range : ranges) {
-            extentsBySegment.add(
-                    Extent.listExtents(range.segment(), range.findExtent(firstHash), range.findExtent(lastHash) + 1));
+        List<List<Extent>> selectedExtents = new ArrayList<>(listExtentsBySegment());
+        for (int index = 0; index < ranges.size() && (firstHash != 0 || lastHash != -1); index++) {
+            Segment.ExtentRange range = ranges.get(index);
+            selectedExtents.set(
+                    index,
+                    selectedExtents
+                            .get(index)
+                            .subList(
+                                    range.findExtent(firstHash) - range.startIndex(),
+                                    range.findExtent(lastHash) + 1 - range.startIndex()));
         }
         try (Slice slice = new Slice(this)) {
-            slice.loadExtents(extentsBySegment, !exact);
-            new ExtentScan(query, target, slice, firstHash, lastHash).scanSlice(exact);
+            slice.loadExtents(selectedExtents, !exact);
+            int[] distances = context.distanceArrays.takeArray(slice.getVectorCount());
+            new ExtentScan(query, target, slice, distances).scanSlice(exact, firstHash, lastHash);
+            context.distanceArrays.returnArray(distances);
         }
     }
 }

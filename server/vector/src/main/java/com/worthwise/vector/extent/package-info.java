@@ -17,11 +17,11 @@
  *
  * <ol>
  *   <li>It reads the documents and sign planes that are not cached, with the second plane if that is small or the
- *       records lack it. It estimates every score from the signs, and scores the vectors in memory unless their second
- *       plane rules them out. It evaluates liveness and the filter for the best.
- *   <li>It refines the promising estimates whose records are not in memory, if the second plane costs less than the
- *       record reads that it spares.
- *   <li>It reads and scores the records that can still be among the best. Neighbors within 8 KiB share a read.
+ *       records lack it. It estimates every score from the signs, and the best ones again with the second plane if
+ *       that is in memory. It evaluates liveness and the filter for the best of those.
+ *   <li>It reads the other second planes, if they cost less than the record reads that they spare.
+ *   <li>It scores the records that can still be among the best, and reads those that are not in memory. Neighbors
+ *       within 8 KiB share a read.
  * </ol>
  *
  * <p>A filter that passes none of 48 sampled documents is applied to all documents first ({@link SelectiveFilter}). An

@@ -2,6 +2,7 @@ package com.worthwise.vector.search;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.AccessFilter;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.index.QueryVector;
 import com.worthwise.index.ScanOptions;
 import com.worthwise.index.Shortlist;
@@ -25,7 +26,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.List;
@@ -47,13 +47,16 @@ public final class VectorSearch implements ScanTarget {
     private final SearchVectorsRequest request;
     private final long deadlineMillis;
     private final QueryVector query;
-    private final AccessFilter filter;
+
     private final TopCandidates candidates;
     private final @Nullable ScoreEstimates estimates;
     private final Set<ByteString> excludedKeys;
 
     /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
     private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
+
+    /** Null until it is needed. An index has postings for the filter. */
+    private @Nullable AccessFilter filter;
 
     // Set by scanIndex.
     private @Nullable CachedWorkspace cached;
@@ -71,16 +74,19 @@ public final class VectorSearch implements ScanTarget {
         this.indexes = indexes;
         this.request = request;
         this.deadlineMillis = deadlineMillis;
-        float[] vector = new float[context.codec().getDimensions()];
-        ByteBuffer bytes = request.getQueryVector().asReadOnlyByteBuffer();
-        bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(vector);
-        query = context.codec().prepareQuery(vector);
-        filter = new AccessFilter(request.getFilter());
+        query = context.codec()
+                .prepareQuery(request.getQueryVector()
+                        .asReadOnlyByteBuffer()
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .asFloatBuffer());
+
         candidates = new TopCandidates(request.getCandidateCount());
         estimates = request.getEstimateCount() == 0 || request.getExact()
                 ? null
                 : new ScoreEstimates(request.getEstimateCount());
-        excludedKeys = Set.copyOf(request.getExcludedDocumentKeysList());
+        excludedKeys = request.getExcludedDocumentKeysCount() == 0
+                ? Set.of()
+                : Set.copyOf(request.getExcludedDocumentKeysList());
     }
 
     /** Sets the candidates of {@code response}, and whether they are all that pass the filter. It can lower its freshness. */
@@ -245,7 +251,7 @@ public final class VectorSearch implements ScanTarget {
 
     private boolean passesFilter(ByteString documentKey) {
         byte[] row = database.getValue(VectorTables.DOCUMENTS, documentKey.toByteArray());
-        return row != null && filter.matchesAccess(new DocumentRow(row).getAccess());
+        return row != null && getFilter().matchesAccess(new DocumentRow(row).getAccess());
     }
 
     @Override
@@ -259,13 +265,13 @@ public final class VectorSearch implements ScanTarget {
     }
 
     @Override
-    public boolean matchesAccess(ByteString encodedAccess) {
-        return filter.matchesAccess(encodedAccess);
+    public boolean matchesAccess(DocumentList documents, int documentIndex) {
+        return getFilter().matchesAccess(documents, documentIndex);
     }
 
     @Override
     public boolean matchesDocumentHash(long documentHash) {
-        return filter.matchesDocumentHash(documentHash);
+        return getFilter().matchesDocumentHash(documentHash);
     }
 
     @Override
@@ -281,6 +287,13 @@ public final class VectorSearch implements ScanTarget {
     @Override
     public void offerCandidate(float score, ByteString documentKey, ChunkHash hash, long version) {
         candidates.offerCandidate(score, documentKey, hash, version);
+    }
+
+    private AccessFilter getFilter() {
+        if (filter == null) {
+            filter = new AccessFilter(request.getFilter());
+        }
+        return filter;
     }
 
     private boolean isExpired() {

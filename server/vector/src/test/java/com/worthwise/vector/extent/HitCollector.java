@@ -1,19 +1,23 @@
 package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.extent.DocumentList;
 import com.worthwise.protocol.text.ChunkHash;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the best hits among the documents with exactly one access. */
 final class HitCollector implements ScanTarget {
     private final ByteString access;
     private final int candidateCount;
+    private final @Nullable ScoreEstimates estimates;
     private final PriorityQueue<Map.Entry<ModeledDatabase.Hit, Float>> best =
             new PriorityQueue<>(Map.Entry.comparingByValue());
 
-    HitCollector(ByteString access, int candidateCount) {
+    HitCollector(ByteString access, int candidateCount, @Nullable ScoreEstimates estimates) {
+        this.estimates = estimates;
         this.access = access;
         this.candidateCount = candidateCount;
     }
@@ -32,6 +36,11 @@ final class HitCollector implements ScanTarget {
     }
 
     @Override
+    public @Nullable ScoreEstimates getEstimates() {
+        return estimates;
+    }
+
+    @Override
     public float getMinScore() {
         return best.size() < candidateCount
                 ? Float.NEGATIVE_INFINITY
@@ -39,8 +48,8 @@ final class HitCollector implements ScanTarget {
     }
 
     @Override
-    public boolean matchesAccess(ByteString encodedAccess) {
-        return encodedAccess.equals(access);
+    public boolean matchesAccess(DocumentList documents, int documentIndex) {
+        return documents.getAccess(documentIndex).equals(access);
     }
 
     @Override

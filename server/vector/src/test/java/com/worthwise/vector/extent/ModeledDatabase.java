@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link ExtentDatabase} together with a model of the documents that it should hold. */
 final class ModeledDatabase {
@@ -179,9 +180,19 @@ final class ModeledDatabase {
 
     /** Returns the best hits for the vector of {@code querySeed} among the documents of {@code reader}, best first. */
     List<Hit> searchWorkspace(String workspaceId, String reader, int querySeed, int candidateCount, boolean exact) {
+        return searchWorkspace(workspaceId, reader, querySeed, candidateCount, exact, null);
+    }
+
+    List<Hit> searchWorkspace(
+            String workspaceId,
+            String reader,
+            int querySeed,
+            int candidateCount,
+            boolean exact,
+            @Nullable ScoreEstimates estimates) {
         ByteString access =
                 DocumentRow.encodeAccess(Change.newBuilder().addReaders(reader).build());
-        HitCollector hits = new HitCollector(access, candidateCount);
+        HitCollector hits = new HitCollector(access, candidateCount, estimates);
         try (WorkspaceView view = database.openWorkspace(createWorkspaceKey(workspaceId))) {
             boolean exhausted = view.findCandidates(CODEC.prepareQuery(createVector(querySeed)), exact, hits);
             assertThat(exhausted).isEqualTo(hits.listHits().size() < candidateCount);

@@ -182,7 +182,7 @@ public final class TrafficBenchmark {
     }
 
     private List<ModeledDatabase.Hit> searchWorkspace(Page page, float[] query, int candidateCount, boolean exact) {
-        HitCollector hits = new HitCollector(ByteString.EMPTY, candidateCount);
+        HitCollector hits = new HitCollector(ByteString.EMPTY, candidateCount, null);
         searchNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         try (WorkspaceView view = getDatabase(page).openWorkspace(Keys.getWorkspaceKey(page.key))) {
             view.findCandidates(codec.prepareQuery(query), exact, hits);
