@@ -281,6 +281,8 @@ final class FusedRanking implements Ranking {
         for (ScaledCandidate scaled : keywordCandidates) {
             float score = knownScores.getScore(scaled.chunk.key);
             if (score >= lowestScore && (scaled.chunk.takenMask & vectors.mask) == 0) {
+                // The estimate makes it a vector candidate, whose text needs no term of the query.
+                scaled.chunk.acceptedMask |= vectors.mask;
                 vectorCandidates.add(
                         new ScaledCandidate(scaled.chunk, scaled.candidate, vectors, score, vectors.cutoffScore));
             }

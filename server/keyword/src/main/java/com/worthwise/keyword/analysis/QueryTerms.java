@@ -6,20 +6,21 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The distinct terms of a query. Immutable. */
+/** The distinct terms of a query. Thread-safe. */
 public final class QueryTerms {
     /** Later terms are ignored, which bounds the reads and the memory of a search. */
     public static final int MAX_TERM_COUNT = 512;
 
     private final List<ByteString> terms;
-    private final LongOpenHashSet hashes;
+
+    /** Built on first use, because most searches test no text. A race builds equal sets. */
+    private volatile @Nullable LongOpenHashSet hashes;
 
     /** {@code terms} is the result of {@link #getTerms}. */
     public QueryTerms(List<ByteString> terms) {
         this.terms = terms;
-        hashes = new LongOpenHashSet(terms.size(), 0.25f);
-        terms.forEach(term -> hashes.add(ChunkTerms.hashTerm(term.toByteArray())));
     }
 
     /** Drops English stop words, unless they are {@link StopWordNames} or {@code query} has nothing else. */
@@ -42,14 +43,27 @@ public final class QueryTerms {
 
     /** Returns true if {@code text} has one of the terms, and not only another with the same hash. */
     public boolean matchesText(ByteString text) {
+        LongOpenHashSet termHashes = getHashes();
         return !TextAnalyzer.visitHashes(
                 text.toByteArray(),
-                (hash, bytes, start, end) -> !hashes.contains(hash) || !matchesWord(bytes, start, end));
+                (hash, bytes, start, end) -> !termHashes.contains(hash) || !matchesWord(bytes, start, end));
     }
 
     /** Returns true if a chunk of the document with {@code documentKey} and {@code title} has one of the terms by those. */
     public boolean matchesTitle(ByteString documentKey, String title) {
         return matchesText(ByteString.copyFromUtf8(KeywordDocument.joinTitleAndFileName(documentKey, title)));
+    }
+
+    private LongOpenHashSet getHashes() {
+        LongOpenHashSet result = hashes;
+        if (result == null) {
+            result = new LongOpenHashSet(terms.size(), 0.25f);
+            for (ByteString term : terms) {
+                result.add(ChunkTerms.hashTerm(term.toByteArray()));
+            }
+            hashes = result;
+        }
+        return result;
     }
 
     private boolean matchesWord(byte[] text, int start, int end) {
