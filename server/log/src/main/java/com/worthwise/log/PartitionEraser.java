@@ -52,6 +52,9 @@ final class PartitionEraser implements ErasureTarget {
     /** After a split, the files hold the rows of the other side until the next erasure. */
     private volatile KeyRange rangeInFiles = KeyRanges.ALL_KEYS;
 
+    /** The state at the start of the last complete scan of the rows, since the replica was opened. */
+    private volatile @Nullable AppliedState scannedState;
+
     /** {@code purging} tells, on the group's event loop, whether the {@link RowPurger} has work left. */
     PartitionEraser(
             NodeEnvironment environment,
@@ -143,8 +146,13 @@ final class PartitionEraser implements ErasureTarget {
     private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition) {
         ByteString startKey = partition.getEpoch() == 0 ? null : ByteString.EMPTY;
         backup.expireJournal();
-        return eraseBaseTexts(startKey)
-                .thenCompose(_ -> eraseOrphans(startKey))
+        AppliedState applied = state.getApplied();
+        AppliedState scanned = scannedState;
+        // Only a state copy writes rows with earlier versions, and only an earlier release has left orphans.
+        boolean scannedBefore = scanned != null && scanned.copyBatchCount() == applied.copyBatchCount();
+        return eraseBaseTexts(startKey, scanned != null && scannedBefore ? scanned.getAppliedVersion() : 0)
+                .thenCompose(_ -> eraseOrphans(scannedBefore ? null : startKey))
+                .thenRun(() -> scannedState = startKey == null ? null : applied)
                 .thenCompose(_ -> backup.releaseSnapshotsUntil(database.eraseObsoleteData()))
                 .thenRun(() -> rangeInFiles = partition.getRange())
                 .whenComplete((_, failure) -> {
@@ -154,9 +162,13 @@ final class PartitionEraser implements ErasureTarget {
                 });
     }
 
-    private CompletableFuture<Boolean> eraseBaseTexts(@Nullable ByteString startKey) {
+    private CompletableFuture<Boolean> eraseBaseTexts(@Nullable ByteString startKey, long erasedVersion) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        runSteps(startKey, BaseTextEraser::prepareStep, new BaseTextEraser(database)::commitStep, result);
+        runSteps(
+                startKey,
+                (reader, key) -> BaseTextEraser.prepareStep(reader, key, erasedVersion),
+                new BaseTextEraser(database)::commitStep,
+                result);
         return result;
     }
 

@@ -213,7 +213,7 @@ final class SourceOrderTest {
         replica.database.write(batch);
 
         new BaseTextEraser(replica.database)
-                .commitStep(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY)));
+                .commitStep(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY, 0)));
 
         assertThat(replica.state.readStoredRow(key)).isEqualTo(expected);
     }

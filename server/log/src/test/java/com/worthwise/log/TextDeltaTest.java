@@ -100,6 +100,18 @@ final class TextDeltaTest {
     }
 
     @Test
+    void erasureReadsOnlyTheTextsThatHaveChangedSinceTheLastOne() {
+        long version = replica.write(encodePut(BASE + " edit")).getVersion();
+
+        assertThat(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY, version - 1))
+                        .replacements())
+                .hasSize(1);
+        assertThat(replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY, version))
+                        .replacements())
+                .isEmpty();
+    }
+
+    @Test
     void erasureDoesNotRestoreABaseThatWasReplacedMeanwhile() {
         replica.write(encodePut(BASE + " edit"));
         BaseTextEraser.Step step = prepareErasure();
@@ -291,7 +303,7 @@ final class TextDeltaTest {
     }
 
     private BaseTextEraser.Step prepareErasure() {
-        return replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY));
+        return replica.read(reader -> BaseTextEraser.prepareStep(reader, ByteString.EMPTY, 0));
     }
 
     private String readText() {

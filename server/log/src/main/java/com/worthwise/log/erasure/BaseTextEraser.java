@@ -21,7 +21,14 @@ import org.jspecify.annotations.Nullable;
  * steps of bounded size.
  */
 public final class BaseTextEraser {
-    private static final int STEP_BYTES = 1 << 20;
+    /** The compressed text that a step can write, which delays the commands of the partition. */
+    private static final int STEP_TEXT_BYTES = 512 << 10;
+
+    private static final int STEP_ROW_COUNT = 16_384;
+    private static final int STEP_ROW_BYTES = 8 << 20;
+
+    /** The uncompressed size of the base texts that are read in one batch. */
+    private static final int READ_BATCH_BYTES = 256 << 10;
 
     private final Database database;
 
@@ -34,40 +41,81 @@ public final class BaseTextEraser {
     /** A base text without its unused text. */
     public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}
 
+    private record Candidate(ByteString key, DocumentRow row) {}
+
     public BaseTextEraser(Database database) {
         this.database = database;
     }
 
-    /** Blocks while it examines the documents from {@code startKey}. Thread-safe. */
-    public static Step prepareStep(PartitionReader snapshot, ByteString startKey) {
+    /**
+     * Blocks while it examines the documents from {@code startKey}. Thread-safe.
+     *
+     * @param erasedVersion the live documents up to this version have no unused text, and are skipped
+     */
+    public static Step prepareStep(PartitionReader snapshot, ByteString startKey, long erasedVersion) {
         List<Replacement> replacements = new ArrayList<>();
         List<ByteString> tombstoneKeys = new ArrayList<>();
-        long readBytes = 0;
+        List<Candidate> candidates = new ArrayList<>();
+        ByteString nextKey = null;
+        byte[] liveVersion = new byte[Long.BYTES];
+        long rowBytes = 0;
+        long candidateBytes = 0;
+        long replacementBytes = 0;
         try (DatabaseReader.Cursor rows =
                 snapshot.getDatabase().openCursor(LogTables.ROWS, startKey.toByteArray(), LogTables.UNBOUNDED)) {
-            while (rows.advance()) {
+            for (int rowCount = 0; rows.advance(); rowCount++) {
+                if (rowCount == STEP_ROW_COUNT || rowBytes >= STEP_ROW_BYTES || replacementBytes >= STEP_TEXT_BYTES) {
+                    nextKey = UnsafeByteOperations.unsafeWrap(rows.getKey());
+                    break;
+                }
+                // The row of a workspace has other bytes there, and is skipped in either case.
+                rows.readValue(liveVersion);
+                long version = LogTables.decodeLong(liveVersion);
+                if (version != 0 && version <= erasedVersion) {
+                    continue;
+                }
                 ByteString key = UnsafeByteOperations.unsafeWrap(rows.getKey());
-                if (readBytes >= STEP_BYTES) {
-                    return new Step(replacements, tombstoneKeys, key);
+                if (LogTables.isWorkspaceKey(key)) {
+                    continue;
                 }
                 byte[] value = rows.getValue();
-                readBytes += key.size() + value.length;
-                DocumentRow row = LogTables.decodeDocument(LogTables.isWorkspaceKey(key) ? null : value);
+                rowBytes += value.length;
+                DocumentRow row = LogTables.decodeDocument(value);
                 if (row.getVersion() != 0 && !row.hasHeader() && Long.BYTES + row.getSerializedSize() < value.length) {
                     tombstoneKeys.add(key);
                 }
-                ByteString stored =
-                        snapshot.readIntactText(key, row.hasDelta(), false).page();
-                if (stored != null) {
-                    readBytes += stored.size() + row.getDelta().getBaseBytes();
-                    ByteString erased = eraseUnusedText(row, stored);
-                    if (!erased.equals(stored)) {
-                        replacements.add(new Replacement(key, Changes.getBaseVersion(row), erased));
-                    }
+                if (row.hasDelta()) {
+                    candidates.add(new Candidate(key, row));
+                    candidateBytes += value.length + row.getDelta().getBaseBytes();
+                }
+                if (candidateBytes >= READ_BATCH_BYTES) {
+                    replacementBytes += eraseCandidates(snapshot, candidates, replacements);
+                    candidateBytes = 0;
                 }
             }
         }
-        return new Step(replacements, tombstoneKeys, null);
+        eraseCandidates(snapshot, candidates, replacements);
+        return new Step(replacements, tombstoneKeys, nextKey);
+    }
+
+    /** Empties {@code candidates}, and returns the bytes that it has added to {@code replacements}. */
+    private static long eraseCandidates(
+            PartitionReader snapshot, List<Candidate> candidates, List<Replacement> replacements) {
+        List<@Nullable ByteString> pages = snapshot.readIntactTextValues(candidates.stream()
+                .map(candidate -> candidate.key().toByteArray())
+                .toList());
+        long addedBytes = 0;
+        for (int index = 0; index < candidates.size(); index++) {
+            Candidate candidate = candidates.get(index);
+            ByteString stored = pages.get(index);
+            ByteString erased = stored == null ? null : eraseUnusedText(candidate.row(), stored);
+            if (erased != null && !erased.equals(stored)) {
+                replacements.add(new Replacement(candidate.key(), Changes.getBaseVersion(candidate.row()), erased));
+                addedBytes += erased.size();
+            }
+        }
+        candidates.clear();
+        return addedBytes;
     }
 
     /** Returns {@code text} without what {@code row} does not use, which the member that supplied it can still have. */

@@ -12,7 +12,9 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.text.TextDeltas;
 import com.worthwise.runtime.disk.DatabaseReader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,20 @@ public final class PartitionReader {
         return new StoredText(
                 includePage ? findTextValue(key) : null,
                 includeLiterals ? findTextValue(TextDeltas.createRowKey(key)) : null);
+    }
+
+    /** Reads the values of {@code keys} in the text table in one batch. An absent or unreadable one is null. */
+    public List<@Nullable ByteString> readIntactTextValues(List<byte[]> keys) {
+        List<byte @Nullable []> values = LogTables.readIfIntact(() -> database.getValues(LogTables.TEXTS, keys));
+        List<@Nullable ByteString> texts = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] value = values == null ? null : values.get(index);
+            texts.add(
+                    values == null
+                            ? findTextValue(keys.get(index))
+                            : value == null ? null : UnsafeByteOperations.unsafeWrap(value));
+        }
+        return texts;
     }
 
     private @Nullable ByteString findTextValue(byte[] key) {

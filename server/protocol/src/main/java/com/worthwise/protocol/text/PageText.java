@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class PageText {
     private static final int HASH_LOG = 12;
 
     private static final int MAX_FRAME_BYTES = (int) Zstd.compressBound(BLOCK_BYTES);
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
     private static final Cleaner CLEANER = Cleaner.create();
     private static final ThreadLocal<ThreadState> THREAD_STATE = ThreadLocal.withInitial(ThreadState::new);
 
@@ -109,6 +111,51 @@ public final class PageText {
             }
         }
         return joinFrames(textLength, frames);
+    }
+
+    /**
+     * Returns the page with zeros outside {@code ranges}, or this page's own bytes if it has those already. It decompresses only the
+     * blocks with a gap, and compresses only those that change.
+     *
+     * @param ranges each has its start in the high 32 bits and its end in the low ones. They are sorted, and can overlap
+     */
+    ByteString retainRanges(long[] ranges) {
+        List<ByteString> frames = new ArrayList<>(getBlockCount());
+        boolean changed = false;
+        int rangeIndex = 0;
+        int position = 0;
+        for (int blockIndex = 0; blockIndex < getBlockCount(); blockIndex++) {
+            int blockStart = blockIndex * BLOCK_BYTES;
+            int blockEnd = Math.min(textLength, blockStart + BLOCK_BYTES);
+            byte[] erased = null;
+            while (position < blockEnd) {
+                int gapEnd = rangeIndex < ranges.length ? (int) (ranges[rangeIndex] >> Integer.SIZE) : textLength;
+                if (gapEnd <= position) {
+                    position = Math.max(position, (int) ranges[rangeIndex++]);
+                    continue;
+                }
+                int start = position - blockStart;
+                position = Math.min(gapEnd, blockEnd);
+                int end = position - blockStart;
+                byte[] block = erased != null ? erased : loadBlock(blockIndex);
+                if (!Arrays.equals(block, start, end, ZEROS, start, end)) {
+                    THREAD_STATE.get().blockCacheKey = null;
+                    Arrays.fill(block, start, end, (byte) 0);
+                    erased = block;
+                }
+            }
+            frames.add(erased == null ? getFrame(blockIndex) : compressBlock(erased, blockEnd - blockStart));
+            changed |= erased != null;
+        }
+        return changed ? joinFrames(textLength, frames) : page;
+    }
+
+    private static ByteString compressBlock(byte[] block, int length) {
+        ThreadState state = THREAD_STATE.get();
+        return ByteString.copyFrom(
+                state.frames,
+                0,
+                state.compressor.compressByteArray(state.frames, 0, state.frames.length, block, 0, length));
     }
 
     private static ByteString joinFrames(int textLength, List<ByteString> frames) {

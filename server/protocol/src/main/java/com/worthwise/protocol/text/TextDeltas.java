@@ -160,15 +160,17 @@ public final class TextDeltas {
      * and a later delta uses no further chunk of the base, so the result serves this text version and all later ones.
      */
     public static ByteString eraseUnusedText(ByteString basePage, ChunkList chunks, TextDelta delta) {
-        byte[] baseText = new PageText(basePage).readText();
-        byte[] usedText = new byte[baseText.length];
         int[] offsets = decodeBaseOffsets(delta);
+        // A chunk in the literals gets an empty range.
+        long[] usedRanges = new long[offsets.length];
         for (int index = 0; index < offsets.length; index++) {
             if (offsets[index] >= 0) {
-                System.arraycopy(baseText, offsets[index], usedText, offsets[index], chunks.getLengthBytes(index));
+                usedRanges[index] =
+                        ((long) offsets[index] << Integer.SIZE) | (offsets[index] + chunks.getLengthBytes(index));
             }
         }
-        return Arrays.equals(baseText, usedText) ? basePage : PageText.compressText(usedText);
+        Arrays.sort(usedRanges);
+        return new PageText(basePage).retainRanges(usedRanges);
     }
 
     /** Returns the start of each chunk of {@code delta} in the base page, or -1 for a chunk in the literals. */

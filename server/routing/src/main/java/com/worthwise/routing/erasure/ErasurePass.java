@@ -42,7 +42,7 @@ final class ErasurePass {
 
     private boolean cancelled;
 
-    private record Failure(String reason, int count, long retryMillis) {}
+    private record Failure(String reason, int count, long wallClockMillis, long retryMillis) {}
 
     /** {@code startPermit} can defer the first attempt of a target. */
     ErasurePass(
@@ -92,6 +92,19 @@ final class ErasurePass {
             }
         }
         return "";
+    }
+
+    /**
+     * Returns true if each remaining replica has been attempted, and a target has failed at or after {@code wallClockMillis}. An earlier
+     * failure says nothing about its running retry.
+     */
+    boolean isBlockedSince(long wallClockMillis) {
+        List<ErasureTarget> remaining =
+                targetSource.get().stream().filter(this::needsErasure).toList();
+        return remaining.stream().allMatch(target -> target.isShared() || failures.containsKey(target))
+                && remaining.stream()
+                        .map(failures::get)
+                        .anyMatch(failure -> failure != null && failure.wallClockMillis() >= wallClockMillis);
     }
 
     void cancelPass() {
@@ -159,7 +172,13 @@ final class ErasurePass {
                             + (lacksSpace ? SPACE_RETRY_POLICY : RETRY_POLICY)
                                     .getDelay(count)
                                     .toMillis();
-                    failures.put(target, new Failure(String.valueOf(failure.getMessage()), count, retryMillis));
+                    failures.put(
+                            target,
+                            new Failure(
+                                    String.valueOf(failure.getMessage()),
+                                    count,
+                                    clock.getWallClockMillis(),
+                                    retryMillis));
                     startErasures();
                 });
     }

@@ -201,8 +201,9 @@ public final class NodeEraser implements ControllerLink.Participant {
             periodicPass = null;
             recordCompletion(pass, record.getOperationId());
         } else if (getElapsedMillis(pass) >= maxDelayMillis / 2
-                && !pass.getWaitReason().isEmpty()) {
-            // The other targets are due again.
+                && pass.isBlockedSince(getNowMillis() - maxDelayMillis / 4)) {
+            // The other targets are due again. A pass that is only slow continues, because a new one would be no
+            // faster.
             LOGGER.warn("restarting an incomplete erasure: {}", pass.getWaitReason());
             pass.cancelPass();
             periodicPass = null;

@@ -112,6 +112,22 @@ class NodeEraserTest {
     }
 
     @Test
+    void slowPassContinuesAfterAnEarlyFailure() {
+        Target slow = new Target("slow", false);
+        slow.duration = MAX_DELAY.multipliedBy(6).dividedBy(10);
+        slow.remainingFailureCount = 1;
+        targets.add(slow);
+        node.crash();
+        startNode();
+
+        simulation.runUntil("the slow erasure has ended", MAX_DELAY.multipliedBy(2), () -> slow.erasureCount > 0);
+        simulation.runFor(ERASURE_DURATION.multipliedBy(2));
+
+        assertThat(node.getMeterRegistry().counter("worthwise.erasure.passes").count())
+                .isOne();
+    }
+
+    @Test
     void confirmsARequestOnlyWhileEveryReplicaIsErased() {
         eraser.handleHeartbeatResponse(HeartbeatResponse.newBuilder()
                 .setErasure(ErasureRequest.newBuilder().setOperationId("compaction"))
@@ -181,6 +197,8 @@ class NodeEraserTest {
         long erasedBeforeNanos;
         int erasureCount;
         long sizeBytes;
+        Duration duration = ERASURE_DURATION;
+        int remainingFailureCount;
 
         Target(String name, boolean shared) {
             this.name = name;
@@ -209,8 +227,11 @@ class NodeEraserTest {
 
         @Override
         public CompletableFuture<?> eraseRemovedContent() {
+            if (remainingFailureCount-- > 0) {
+                return CompletableFuture.failedFuture(new IllegalStateException("the replica knows no leader"));
+            }
             long startNanos = simulation.getNowNanos();
-            return Futures.createDelay(node.getTimer(), ERASURE_DURATION).thenRun(() -> {
+            return Futures.createDelay(node.getTimer(), duration).thenRun(() -> {
                 erasedBeforeNanos = startNanos;
                 erasureCount++;
             });

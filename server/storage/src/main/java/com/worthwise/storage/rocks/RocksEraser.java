@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileMetaData;
 
 /** Removes deleted and replaced rows from the table files and the manifest of a {@link RocksDatabase}. Thread-safe. */
 final class RocksEraser {
@@ -42,8 +43,8 @@ final class RocksEraser {
         }
         database.flush();
         for (Table table : tables) {
-            // kForceOptimized would skip the output of an automatic compaction that began under an earlier snapshot.
-            database.compactFiles(table, NO_KEY, NO_KEY, BottommostLevelCompaction.kForce);
+            database.compactFiles(table, NO_KEY, NO_KEY, BottommostLevelCompaction.kSkip);
+            rewriteUncleanFiles(table, sequenceNumber);
         }
         // This flush also replaces the manifest that lists the inputs of the last compaction.
         WriteBatch batch = new WriteBatch();
@@ -57,6 +58,32 @@ final class RocksEraser {
         }
         handle.runGuarded(rocks -> deleteOldManifests(rocks.getLiveFiles(false).files));
         awaitObsoleteFileDeletion();
+    }
+
+    /**
+     * Rewrites the files that can still have a deletion or an obsolete row from up to {@code sequenceNumber}: those that were moved to
+     * the last level, or written there while a snapshot was open. A compaction sets the sequence number of every other row to 0.
+     */
+    private void rewriteUncleanFiles(Table table, long sequenceNumber) {
+        List<SstFileMetaData> files =
+                handle.callGuarded(rocks -> rocks.getColumnFamilyMetaData(handle.getFamily(table))).levels().stream()
+                        .flatMap(level -> level.files().stream())
+                        .filter(file -> file.largestSeqno() > 0 && file.smallestSeqno() <= sequenceNumber)
+                        .toList();
+        if (!files.isEmpty()) {
+            // kForceOptimized would skip the output of an automatic compaction that began under an earlier snapshot.
+            database.compactFiles(
+                    table,
+                    files.stream()
+                            .map(SstFileMetaData::smallestKey)
+                            .min(Arrays::compareUnsigned)
+                            .orElseThrow(),
+                    files.stream()
+                            .map(SstFileMetaData::largestKey)
+                            .max(Arrays::compareUnsigned)
+                            .orElseThrow(),
+                    BottommostLevelCompaction.kForce);
+        }
     }
 
     /**

@@ -26,6 +26,9 @@ final class SearchableTextStore implements Store {
     private final DocumentIndexer indexer;
     private final PostingsBackfill backfill;
 
+    /** The documents up to this version have no unused text. Confined to the replica's loop. */
+    private long erasedVersion;
+
     SearchableTextStore(ReplicaHandle replica, ValueCache chunkCache, KeywordContext context) {
         this.replica = replica;
         database = (PostingsDatabase) replica.getDatabase();
@@ -80,7 +83,8 @@ final class SearchableTextStore implements Store {
 
     @Override
     public CompletableFuture<?> eraseRemovedContent() {
-        return BaseRowEraser.eraseBaseRows(replica);
+        long startVersion = replica.getAppliedVersion();
+        return BaseRowEraser.eraseBaseRows(replica, erasedVersion).thenRun(() -> erasedVersion = startVersion);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,28 @@ class ErasureSimulationTest {
             oldNames.forEach(name -> runOperation("drains", Map.of("node", name)));
         }
         runUntilMillis(editMillis + 1000 * MAX_DELAY_SECONDS);
+
+        assertThat(nodeNames).noneMatch(this::holdsSecret);
+    }
+
+    @Test
+    void eachPassErasesWhatTheEditsSinceTheLastOneHaveRemoved() {
+        api = new SimulatedApi(1, Map.of());
+        String text = TestWorkspace.createPage("a", 12) + "\n\n" + SECRET + " " + TestWorkspace.createPage("b", 12);
+        api.workspace.putText("page", "first " + text);
+        api.workspace.putText("page", "second " + text);
+        api.waitUntilSettled();
+        runOperation("compactions", Map.of());
+        List<String> nodeNames = Stream.of("log", "text")
+                .flatMap(role -> api.cluster.listNodes(role).stream())
+                .toList();
+        api.cluster.killNode(nodeNames.getFirst());
+        api.workspace.putText("page", "second " + text.replace(SECRET, "harmless"));
+        api.cluster.startNode(nodeNames.getFirst());
+        api.waitUntilSettled();
+        assertThat(nodeNames).allMatch(this::holdsSecret);
+
+        runOperation("compactions", Map.of());
 
         assertThat(nodeNames).noneMatch(this::holdsSecret);
     }
