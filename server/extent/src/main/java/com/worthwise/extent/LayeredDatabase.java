@@ -119,7 +119,7 @@ public class LayeredDatabase implements Database {
         if (!changedSinceFlush.getAndSet(false) || layers.isCollectionDue()) {
             scope.runTask(this::writeBuffer);
         }
-        scope.runTask(() -> journal.flushRows(rows));
+        scope.runTask(this::flushRows);
         merges.scheduleMerge();
     }
 
@@ -275,7 +275,11 @@ public class LayeredDatabase implements Database {
     private void rewriteLayers() {
         writeBuffer();
         merges.mergeAllSegments();
-        journal.flushRows(rows);
+        flushRows();
+    }
+
+    private void flushRows() {
+        store.flushRows(() -> journal.flushRows(rows));
     }
 
     private void writeBuffer() {

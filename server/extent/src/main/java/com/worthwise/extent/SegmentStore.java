@@ -33,13 +33,23 @@ public final class SegmentStore {
 
     private static final byte[] MANIFEST_KEY = {0};
 
+    // A flush adds a file to every table of the rows, so merged files wait for a regular one, within these limits.
+    private static final double MAX_OBSOLETE_SHARE = 0.25;
+    private static final int MAX_OBSOLETE_FILE_COUNT = 64;
+
     private final SegmentContext context;
     private final Database rows;
     private final String path;
     private final LayerSet layers;
     private final TaskScope scope;
     private final AtomicLong lastFileId = new AtomicLong();
+
+    /** The inputs of merges that a durable manifest may still name. Guarded by its own monitor. */
+    private final List<ObsoleteFile> obsoleteFiles = new ArrayList<>();
+
     private final Map<Long, CompletableFuture<?>> pendingDeletions = new ConcurrentHashMap<>();
+
+    private record ObsoleteFile(SegmentFile file, long sizeBytes) {}
 
     SegmentStore(SegmentContext context, Database rows, String path, LayerSet layers, TaskScope scope) {
         this.context = context;
@@ -126,11 +136,39 @@ public final class SegmentStore {
             throw e;
         }
         installSegment(merged, inputs, new WriteBatch(), false);
-        try {
-            rows.flush();
-            inputs.forEach(input -> deleteAfterRelease(input.file));
-        } finally {
-            inputs.forEach(input -> input.file.releaseReference());
+        inputs.forEach(input -> input.file.releaseReference());
+        if (addObsoleteFiles(inputs) || oldest) {
+            flushRows(rows::flush);
+        }
+    }
+
+    /** Returns true if the obsolete files exceed their limits. */
+    private boolean addObsoleteFiles(List<Segment> segments) {
+        long currentBytes =
+                layers.getSegments().stream().mapToLong(Segment::getSizeBytes).sum();
+        synchronized (obsoleteFiles) {
+            segments.forEach(segment -> obsoleteFiles.add(new ObsoleteFile(segment.file, segment.getSizeBytes())));
+            return obsoleteFiles.size() > MAX_OBSOLETE_FILE_COUNT
+                    || (double) obsoleteFiles.stream()
+                                    .mapToLong(ObsoleteFile::sizeBytes)
+                                    .sum()
+                            > MAX_OBSOLETE_SHARE * (double) currentBytes;
+        }
+    }
+
+    /** Runs {@code flush}, which makes the rows durable, and then starts to delete the inputs of the merges that finished before. */
+    void flushRows(Runnable flush) {
+        List<ObsoleteFile> files;
+        synchronized (obsoleteFiles) {
+            files = List.copyOf(obsoleteFiles);
+        }
+        flush.run();
+        synchronized (obsoleteFiles) {
+            for (ObsoleteFile obsolete : files) {
+                if (obsoleteFiles.remove(obsolete)) {
+                    deleteAfterRelease(obsolete.file);
+                }
+            }
         }
     }
 
@@ -144,7 +182,7 @@ public final class SegmentStore {
         }
     }
 
-    /** Returns a future that completes when the inputs of all finished merges are deleted. */
+    /** Returns a future that completes when the inputs of all merges that finished before the last {@link #flushRows} are deleted. */
     CompletableFuture<Void> waitForDeletions() {
         return CompletableFuture.allOf(pendingDeletions.values().toArray(CompletableFuture<?>[]::new));
     }

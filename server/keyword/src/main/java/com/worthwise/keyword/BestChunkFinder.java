@@ -2,6 +2,7 @@ package com.worthwise.keyword;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -78,12 +79,17 @@ final class BestChunkFinder {
         }
         ChunkSelection selection = new ChunkSelection(sources, storage, count, checksPerSelection);
         double poolSize = POOL_FACTOR * count * checksPerSelection;
+        // The lists of a small source must be decoded whole, which the high threshold after the largest one mostly
+        // prevents.
+        List<SourcePostings> scanOrder = new ArrayList<>(sources);
+        scanOrder.sort((left, right) -> Integer.compare(right.chunkCount, left.chunkCount));
         long rankedCount = 0;
         for (long endKey = Long.MAX_VALUE; ; ) {
             ChunkPool pool = new ChunkPool((int) Math.min(poolSize, MAX_POOL_SIZE), chunkCount, endKey, buffers);
             WindowScanner scanner = new WindowScanner(weights, exact, pool, storage, buffers);
             for (int index = 0; index < sources.size() && !scanner.isStopped(); index++) {
-                sources.get(index).collectChunks(termIndexes, weights, includesAllAllowed, pool, scanner);
+                scanOrder.get(index).collectChunks(termIndexes, weights, includesAllAllowed, pool, scanner);
+                pool.finishSource(scanOrder.get(index).chunkCount);
             }
             long[] keys = pool.listKeys();
             selection.addChunks(keys);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.apache.lucene.util.IntroSelector;
 
 /**
- * Keeps the best of the chunks that are offered in the order of their numbers. A chunk's <em>number</em> counts through all sources of
+ * Keeps the best of the chunks that are offered, in any order. A chunk's <em>number</em> counts through all sources of
  * a search. Its <em>key</em> combines its score and number, so that a higher key ranks first, and a lower number wins a tie.
  */
 final class ChunkPool {
@@ -16,6 +16,7 @@ final class ChunkPool {
     private final long endKey;
     private long[] keys;
     private int count;
+    private long finishedChunkCount;
 
     /** Lower keys have been dropped. */
     private long minKey;
@@ -48,7 +49,7 @@ final class ChunkPool {
 
     /** Returns the score that a further chunk must exceed. */
     int getThreshold() {
-        return getScore(minKey);
+        return Math.max(0, getScore(minKey) - 1);
     }
 
     void offerChunk(int score, int chunkNumber) {
@@ -67,17 +68,22 @@ final class ChunkPool {
     }
 
     /**
-     * Raises the threshold, after the chunks below {@code endChunkNumber} have been offered. Documents are in the order of their hashes,
+     * Raises the threshold, after the chunks of the current source below {@code endOrdinal} have been offered. Documents are in the order of their hashes,
      * so the best chunks are spread evenly, and the threshold can rise early. If they are not, the pool ends with fewer chunks.
      */
-    void updateThreshold(int endChunkNumber) {
+    void updateThreshold(int endOrdinal) {
         if (count < 2 * Math.min(capacity, SPARE_COUNT)) {
             return;
         }
-        int keptCount = (int) Math.min(capacity, SPARE_COUNT + (long) capacity * endChunkNumber / chunkCount);
+        int keptCount =
+                (int) Math.min(capacity, SPARE_COUNT + capacity * (finishedChunkCount + endOrdinal) / chunkCount);
         if (count >= 2 * keptCount) {
             dropWorstKeys(keptCount);
         }
+    }
+
+    void finishSource(int sourceChunkCount) {
+        finishedChunkCount += sourceChunkCount;
     }
 
     /** Returns true if no chunk was dropped. Call it after {@link #listKeys}. */

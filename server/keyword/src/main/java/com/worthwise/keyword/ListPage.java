@@ -93,24 +93,34 @@ final class ListPage {
         return found ? getImpact(posting >>> lowBitCount) : 0;
     }
 
-    /** Scans the pages of one term, a window at a time. It copies each window's part to an array, which costs less than a buffer's checks. */
+    /** Scans the pages of one term, a window at a time. It copies the part of several windows to an array, which costs less than a buffer's checks. */
     static final class Scan {
+        /** A copy for each window would wait for two cache misses, and one of the whole page would need an array of up to 100 KiB. */
+        private static final int TARGET_COPY_BYTES = 8 << 10;
+
         private final TermWeights weights;
         private final int termIndex;
         private final SearchBuffers buffers;
+        private final int scanIndex;
         private @Nullable ListPage page;
         private int[] scores = {};
         private int lowBitCount;
         private int postingBits;
 
-        // The current window: the bounds of its buckets, followed by its postings.
+        // The copy: the bounds of its buckets, followed by its postings.
         private byte[] bytes = {};
+        private int firstCopiedBucket;
+        private int endCopiedBucket;
+
+        // The current window.
+        private int boundsOffset;
         private int bucketCount;
 
         /** The bit offset that the first posting of the page would have in {@link #bytes}. */
         private int baseBitOffset;
 
-        Scan(TermWeights weights, int termIndex, SearchBuffers buffers) {
+        Scan(TermWeights weights, int termIndex, SearchBuffers buffers, int scanIndex) {
+            this.scanIndex = scanIndex;
             this.weights = weights;
             this.termIndex = termIndex;
             this.buffers = buffers;
@@ -118,6 +128,7 @@ final class ListPage {
 
         void startPage(ListPage nextPage) {
             page = nextPage;
+            endCopiedBucket = 0;
             lowBitCount = nextPage.lowBitCount;
             postingBits = nextPage.postingBits;
             scores = scores.length == 1 << (postingBits - lowBitCount)
@@ -135,14 +146,26 @@ final class ListPage {
             }
             int firstBucket = Math.min(page.bucketCount, (windowStart - page.firstOrdinal) >>> lowBitCount);
             bucketCount = Math.min(page.bucketCount - firstBucket, WINDOW_SIZE >>> lowBitCount);
-            int boundsBytes = (bucketCount + 1) * Character.BYTES;
-            int start = page.getBucketStart(firstBucket) * postingBits / Byte.SIZE;
+            if (firstBucket + bucketCount > endCopiedBucket) {
+                copyBuckets(page, firstBucket);
+            }
+            boundsOffset = (firstBucket - firstCopiedBucket) * Character.BYTES;
+        }
+
+        /** Copies the window of {@code source} that starts at {@code firstBucket}, and as many further ones as fit on average. */
+        private void copyBuckets(ListPage source, int firstBucket) {
+            int bucketsPerWindow = WINDOW_SIZE >>> lowBitCount;
+            long windowCount =
+                    Math.max(1, (long) TARGET_COPY_BYTES * source.bucketCount / bucketsPerWindow / source.page.limit());
+            firstCopiedBucket = firstBucket;
+            endCopiedBucket = (int) Math.min(source.bucketCount, firstBucket + windowCount * bucketsPerWindow);
+            int boundsBytes = (endCopiedBucket - firstBucket + 1) * Character.BYTES;
+            int start = source.getBucketStart(firstBucket) * postingBits / Byte.SIZE;
             // The bounds and the trailer provide the bytes that a load needs after the last posting.
-            int sizeBytes =
-                    page.getBucketStart(firstBucket + bucketCount) * postingBits / Byte.SIZE + Long.BYTES - start;
-            bytes = buffers.getWindowBytes(boundsBytes + sizeBytes);
-            page.page.get(page.bucketsOffset + firstBucket * Character.BYTES, bytes, 0, boundsBytes);
-            page.page.get(start, bytes, boundsBytes, sizeBytes);
+            int sizeBytes = source.getBucketStart(endCopiedBucket) * postingBits / Byte.SIZE + Long.BYTES - start;
+            bytes = buffers.getScanBytes(scanIndex, Math.max(TARGET_COPY_BYTES, boundsBytes + sizeBytes));
+            source.page.get(source.bucketsOffset + firstBucket * Character.BYTES, bytes, 0, boundsBytes);
+            source.page.get(start, bytes, boundsBytes, sizeBytes);
             baseBitOffset = (boundsBytes - start) * Byte.SIZE;
         }
 
@@ -150,7 +173,7 @@ final class ListPage {
         void addScores(int windowStart, ScoreWindow window) {
             loadWindow(windowStart);
             for (int bucket = 0; bucket < bucketCount; bucket++) {
-                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucket * Character.BYTES);
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, boundsOffset + bucket * Character.BYTES);
                 addBucket((char) bounds, bounds >>> Character.SIZE, bucket << lowBitCount, window);
             }
         }
@@ -165,7 +188,7 @@ final class ListPage {
                 if (bucket >= bucketCount) {
                     continue;
                 }
-                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, bucket * Character.BYTES);
+                int bounds = (int) BitUtil.VH_LE_INT.get(bytes, boundsOffset + bucket * Character.BYTES);
                 int start = (char) bounds;
                 int count = (bounds >>> Character.SIZE) - start;
                 // The masks replace branches, which would be mispredicted.

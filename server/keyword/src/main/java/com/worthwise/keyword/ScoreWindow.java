@@ -71,12 +71,12 @@ final class ScoreWindow {
         passedCount = keptCount;
     }
 
-    /** Offers {@code pool} the passed chunks. The window starts at {@code firstChunkNumber}. */
-    void offerChunks(int firstChunkNumber, ChunkPool pool) {
+    /** Offers {@code pool} the passed chunks. The window starts at {@code windowStart} of the source that starts at {@code firstChunkNumber}. */
+    void offerChunks(int firstChunkNumber, int windowStart, ChunkPool pool) {
         for (int index = 0; index < passedCount; index++) {
             int offset = passedOffsets[index];
-            pool.offerChunk(threshold - margins[offset], firstChunkNumber + offset);
+            pool.offerChunk(threshold - margins[offset], firstChunkNumber + windowStart + offset);
         }
-        pool.updateThreshold(firstChunkNumber + size);
+        pool.updateThreshold(windowStart + size);
     }
 }

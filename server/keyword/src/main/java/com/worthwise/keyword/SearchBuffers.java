@@ -1,7 +1,9 @@
 package com.worthwise.keyword;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
 /** The temporary memory of one {@link TermSearch}, which later searches reuse. What does not fit is allocated. For one thread at a time. */
@@ -10,8 +12,10 @@ public final class SearchBuffers {
     private static final int ENCODED_BYTES = 48 << 10;
     private static final int POOL_KEY_COUNT = 2 << 10;
 
-    /** With the score window and the copy of a window's postings. */
-    private static final int HEAP_BYTES = 288 << 10;
+    private static final int MAX_RETAINED_SCAN_BYTES = 160 << 10;
+
+    /** With the score window and the copy of a group of terms. */
+    private static final int HEAP_BYTES = 424 << 10;
 
     final TermPage termPage = new TermPage();
     final long[] poolKeys;
@@ -22,7 +26,7 @@ public final class SearchBuffers {
     private int usedPostingCount;
     private int usedEncodedBytes;
     private ScoreWindow window = new ScoreWindow(0);
-    private byte[] windowBytes = {};
+    private final List<byte[]> scanBytes = new ArrayList<>();
 
     /** Keeps idle buffers. Thread-safe. */
     public static final class Pool {
@@ -43,9 +47,7 @@ public final class SearchBuffers {
 
         public synchronized void releaseBuffers(SearchBuffers buffers) {
             if (buffers.pooled) {
-                buffers.usedPostingCount = 0;
-                buffers.usedEncodedBytes = 0;
-                buffers.termPage.closePage();
+                buffers.clearBuffers();
                 idleBuffers.addFirst(buffers);
             }
         }
@@ -65,6 +67,15 @@ public final class SearchBuffers {
         }
         usedPostingCount += capacity;
         return new Postings(postings, usedPostingCount - capacity);
+    }
+
+    int markPostings() {
+        return usedPostingCount;
+    }
+
+    /** Invalidates the lists that were allocated after {@link #markPostings} returned {@code mark}. */
+    void releasePostings(int mark) {
+        usedPostingCount = mark;
     }
 
     /** Returns a reader of a copy of {@code sizeBytes} from {@code start} of {@code bytes}. */
@@ -87,9 +98,27 @@ public final class SearchBuffers {
         return window;
     }
 
-    /** Returns an array of at least {@code sizeBytes} for the postings of one term and window, which replaces the previous result. */
-    byte[] getWindowBytes(int sizeBytes) {
-        windowBytes = ArrayUtil.growNoCopy(windowBytes, sizeBytes);
-        return windowBytes;
+    /** Returns an array of at least {@code sizeBytes} for the list at {@code scanIndex} of a scan, which replaces the previous result for that. */
+    byte[] getScanBytes(int scanIndex, int sizeBytes) {
+        while (scanBytes.size() <= scanIndex) {
+            scanBytes.add(new byte[0]);
+        }
+        scanBytes.set(scanIndex, ArrayUtil.growNoCopy(scanBytes.get(scanIndex), sizeBytes));
+        return scanBytes.get(scanIndex);
+    }
+
+    private void clearBuffers() {
+        usedPostingCount = 0;
+        usedEncodedBytes = 0;
+        termPage.closePage();
+        int keptCount = 0;
+        for (int keptBytes = 0;
+                keptCount < scanBytes.size() && keptBytes + scanBytes.get(keptCount).length <= MAX_RETAINED_SCAN_BYTES;
+                keptCount++) {
+            keptBytes += scanBytes.get(keptCount).length;
+        }
+        while (scanBytes.size() > keptCount) {
+            scanBytes.removeLast();
+        }
     }
 }

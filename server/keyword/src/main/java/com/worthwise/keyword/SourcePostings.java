@@ -119,7 +119,7 @@ final class SourcePostings {
                 int score = scores[index] + (includesAllAllowed ? 1 : 0);
                 if (score > pool.getThreshold()) {
                     pool.offerChunk(score, firstChunkNumber + ordinals[index]);
-                    pool.updateThreshold(firstChunkNumber + ordinals[index] + 1);
+                    pool.updateThreshold(ordinals[index] + 1);
                 }
             }
         } else if (postingCount > 0) {
@@ -155,6 +155,7 @@ final class SourcePostings {
                 scanner.scanWindow(windowStart, allowed, firstChunkNumber);
             }
         });
+        scanner.finishSource();
     }
 
     /** Omits the terms that no chunk has. */

@@ -13,8 +13,8 @@ sealed interface TermList {
     /** Sets the bit of each posting's ordinal, as far as the pages are loaded. */
     void markChunks(BitSet chunks);
 
-    /** Starts a scan from the first window. */
-    void startScan(TermWeights weights, int termIndex, SearchBuffers buffers);
+    /** Starts a scan from the first window. {@code scanIndex} differs among the lists that are scanned together. */
+    void startScan(TermWeights weights, int termIndex, SearchBuffers buffers, int scanIndex);
 
     /** Adds the postings of a window. The windows of a scan ascend, and it can omit some. */
     void addScores(int windowStart, ScoreWindow window);
@@ -39,10 +39,14 @@ sealed interface TermList {
             decoded = postings;
         }
 
-        /** It calls {@code decoder} at most once. Most sources of a large workspace have no chunk for which a common term is looked up. */
+        /** It calls {@code decoder} only when it needs the postings. Most sources of a large workspace have no chunk for which a common term is looked up. */
         Decoded(int count, Supplier<Postings> decoder) {
             this.count = count;
             this.decoder = decoder;
+        }
+
+        void releaseDeferredPostings() {
+            decoded = decoder == null ? decoded : null;
         }
 
         Postings getPostings() {
@@ -64,7 +68,7 @@ sealed interface TermList {
         }
 
         @Override
-        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers) {
+        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers, int scanIndex) {
             this.weights = weights;
             this.termIndex = termIndex;
         }
@@ -178,8 +182,8 @@ sealed interface TermList {
         }
 
         @Override
-        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers) {
-            scan = new ListPage.Scan(weights, termIndex, buffers);
+        public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers, int scanIndex) {
+            scan = new ListPage.Scan(weights, termIndex, buffers, scanIndex);
             scannedPageIndex = -1;
         }
 

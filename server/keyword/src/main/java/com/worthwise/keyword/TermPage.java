@@ -89,18 +89,18 @@ final class TermPage {
         return decodePostings(reader, chunkCount, count, buffers);
     }
 
-    /** Like {@link #decodeList}, for a list that many searches only count. The result does not need the page, and must be called at most once. */
+    /** Like {@link #decodeList}, for a list of more than 8 postings that many searches only count. The result does not need the page, and decodes a new list for each call. */
     Supplier<Postings> deferList(int count, SearchBuffers buffers) {
-        if (listSizeBits == 0) {
-            Postings postings = decodeList(count, buffers);
-            return () -> postings;
-        }
+
         int start = reader.bitOffset >>> 3;
         BitReader copy =
                 buffers.copyBytes(reader.bytes, start, ((reader.bitOffset + listSizeBits) >>> 3) + Long.BYTES - start);
-        copy.bitOffset += reader.bitOffset & 7;
+        int bitOffset = copy.bitOffset + (reader.bitOffset & 7);
         int runChunkCount = chunkCount;
-        return () -> decodePostings(copy, runChunkCount, count, buffers);
+        return () -> {
+            copy.bitOffset = bitOffset;
+            return decodePostings(copy, runChunkCount, count, buffers);
+        };
     }
 
     private static Postings decodePostings(BitReader source, int chunkCount, int count, SearchBuffers buffers) {

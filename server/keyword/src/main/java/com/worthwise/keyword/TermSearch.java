@@ -155,11 +155,11 @@ public final class TermSearch {
         }
         boolean compact = TermRun.isCompact(run.getChunkCount());
         // Only decoding tells how many postings are dead.
-        if (compact && (count < MIN_DEFERRED_POSTING_COUNT || (deadChunks != null && !deadChunks.isEmpty()))) {
+        if (count < MIN_DEFERRED_POSTING_COUNT || (compact && deadChunks != null && !deadChunks.isEmpty())) {
+            Postings postings = buffers.termPage.decodeList(count, buffers);
             target.setList(
                     termIndex,
-                    new TermList.Decoded(
-                            addNormsAndDropDeadChunks(buffers.termPage.decodeList(count, buffers), run, deadChunks)));
+                    new TermList.Decoded(compact ? addNormsAndDropDeadChunks(postings, run, deadChunks) : postings));
         } else {
             Supplier<Postings> decoder = buffers.termPage.deferList(count, buffers);
             target.setList(

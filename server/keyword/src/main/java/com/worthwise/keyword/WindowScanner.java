@@ -34,6 +34,7 @@ final class WindowScanner {
 
     private ScoreWindow window;
     private int windowCount;
+    private int postingsMark;
     private long scannedWindowCount;
     private boolean stopped;
 
@@ -59,11 +60,12 @@ final class WindowScanner {
     /** {@code listsByTerm} has null for a term that the source lacks. {@code termIndexes} are in descending weight. */
     void startSource(@Nullable TermList[] listsByTerm, int[] termIndexes, int chunkCount) {
         lists.clear();
+        postingsMark = buffers.markPostings();
         remainingScores = new int[termIndexes.length + 1];
         for (int termIndex : termIndexes) {
             TermList list = listsByTerm[termIndex];
             if (list != null) {
-                list.startScan(weights, termIndex, buffers);
+                list.startScan(weights, termIndex, buffers, lists.size());
                 remainingScores[lists.size()] = weights.getMaxScore(termIndex);
                 lists.add(list);
             }
@@ -73,6 +75,16 @@ final class WindowScanner {
         }
         window = buffers.getWindow(chunkCount);
         windowCount = Math.ceilDiv(chunkCount, ListPage.WINDOW_SIZE);
+    }
+
+    /** Makes the memory of the lists that the scan of the current source has decoded available to the next one. */
+    void finishSource() {
+        for (TermList list : lists) {
+            if (list instanceof TermList.Decoded decoded) {
+                decoded.releaseDeferredPostings();
+            }
+        }
+        buffers.releasePostings(postingsMark);
     }
 
     /** The source starts at {@code firstChunkNumber}, and its pages for the window must be loaded. {@code allowed} is null if all chunks are. */
@@ -104,6 +116,6 @@ final class WindowScanner {
             // A chunk that passes only now has too low a sum, whether or not it is allowed.
             window.retainChunksAbove(threshold - remainingScores[index + 1]);
         }
-        window.offerChunks(firstChunkNumber + windowStart, pool);
+        window.offerChunks(firstChunkNumber, windowStart, pool);
     }
 }

@@ -28,9 +28,11 @@ public final class DocumentMatcher {
 
     public DocumentMatcher(DocumentFilter filter) {
         principals = new HashSet<>(filter.getPrincipalsList());
-        conditionsByName = filter.getConditionsList().stream()
-                .collect(Collectors.groupingBy(
-                        AttributeCondition::getName, Collectors.mapping(Condition::new, Collectors.toList())));
+        conditionsByName = filter.getConditionsCount() == 0
+                ? Map.of()
+                : filter.getConditionsList().stream()
+                        .collect(Collectors.groupingBy(
+                                AttributeCondition::getName, Collectors.mapping(Condition::new, Collectors.toList())));
         valueIndexesByName = filter.getGroupsCount() == 0 ? Map.of() : new HashMap<>();
         groups = filter.getGroupsCount() == 0 ? List.of() : compileGroups(filter.getGroupsList());
     }

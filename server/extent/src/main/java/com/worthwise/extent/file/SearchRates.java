@@ -14,6 +14,8 @@ final class SearchRates {
     /** Relative to the weight of a new search. One search alone gives 0, and two consecutive ones nearly 1. */
     private static final double MIN_REPEATED_LOG_RATE = 0.25;
 
+    private static final double LOG_2 = StrictMath.log(2);
+
     private final double[] logWeights;
     private long searchCount;
 
@@ -43,6 +45,6 @@ final class SearchRates {
     }
 
     static double computeLog2(double value) {
-        return StrictMath.log(value) / StrictMath.log(2);
+        return StrictMath.log(value) / LOG_2;
     }
 }

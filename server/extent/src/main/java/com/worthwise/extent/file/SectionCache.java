@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -59,12 +60,15 @@ public final class SectionCache {
         }
     }
 
-    /** A use of the budget. Its fields change only under the cache's lock, while it is not in the eviction order. */
+    /** A use of the budget. Its other fields than {@link #raisedPriority} change only under the cache's lock, while it is not in the eviction order. */
     public abstract static class Entry {
         public long sizeBytes;
         long sequenceNumber = -1;
         volatile double logSaving;
         public volatile double priority;
+
+        /** What later searches have raised the priority to. It takes effect when the entry is about to be evicted, so a hit needs no lock. */
+        volatile double raisedPriority = Double.NEGATIVE_INFINITY;
 
         /** Runs under the cache's lock. */
         abstract void handleRemoval();
@@ -176,13 +180,9 @@ public final class SectionCache {
         if (section == null || section.pinCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
             return null;
         }
-        if (logRate + section.logSaving > section.priority + PRIORITY_RESOLUTION) {
-            synchronized (this) {
-                if (evictionOrder.remove(section)) {
-                    section.priority = logRate + section.logSaving;
-                    evictionOrder.add(section);
-                }
-            }
+        double priority = logRate + section.logSaving;
+        if (priority > Math.max(section.priority, section.raisedPriority) + PRIORITY_RESOLUTION) {
+            section.raisedPriority = priority;
         }
         return section;
     }
@@ -195,13 +195,28 @@ public final class SectionCache {
 
     private synchronized boolean canFreeMemory(long sizeBytes, double maxVictimPriority) {
         long missingBytes = usedBytes + sizeBytes + ENTRY_OVERHEAD_BYTES - capacityBytes.getAsLong();
-        for (Entry victim : evictionOrder) {
-            if (missingBytes <= 0 || victim.priority >= maxVictimPriority) {
-                break;
+        for (Entry victim = null; missingBytes > 0; missingBytes -= victim.sizeBytes + ENTRY_OVERHEAD_BYTES) {
+            victim = findNextVictim(victim);
+            if (victim == null || victim.priority >= maxVictimPriority) {
+                return false;
             }
-            missingBytes -= victim.sizeBytes + ENTRY_OVERHEAD_BYTES;
         }
-        return missingBytes <= 0;
+        return true;
+    }
+
+    /** Returns the entry with the lowest priority, or that after {@code previous}, an earlier result. It applies the raised priorities on the way. */
+    private @Nullable Entry findNextVictim(@Nullable Entry previous) {
+        while (true) {
+            Entry next = previous != null
+                    ? evictionOrder.higher(previous)
+                    : evictionOrder.isEmpty() ? null : evictionOrder.getFirst();
+            if (next == null || next.raisedPriority <= next.priority) {
+                return next;
+            }
+            evictionOrder.remove(next);
+            next.priority = next.raisedPriority;
+            evictionOrder.add(next);
+        }
     }
 
     /** Caches a section if it is admissible. The caller must hold a reference to its file. */
@@ -254,8 +269,9 @@ public final class SectionCache {
 
     public synchronized void evictExcess() {
         while (usedBytes > capacityBytes.getAsLong() && !evictionOrder.isEmpty()) {
-            minPriority = Math.max(minPriority, evictionOrder.getFirst().priority);
-            removeEntry(evictionOrder.getFirst());
+            Entry victim = Objects.requireNonNull(findNextVictim(null));
+            minPriority = Math.max(minPriority, victim.priority);
+            removeEntry(victim);
             metrics.cacheEvictions.increment();
         }
         metrics.cacheBytes.set(usedBytes);

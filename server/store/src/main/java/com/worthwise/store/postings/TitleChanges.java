@@ -44,7 +44,9 @@ final class TitleChanges {
         }
 
         TitleChange getChange() {
-            return new TitleChange(access.substring(getTermsOffset()).asReadOnlyByteBuffer());
+            // A third class of buffers would make every read of postings a virtual call.
+            return new TitleChange(
+                    ByteBuffer.wrap(access.substring(getTermsOffset()).toByteArray()));
         }
 
         private int getTermsOffset() {

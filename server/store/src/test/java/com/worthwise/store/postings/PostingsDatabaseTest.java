@@ -379,6 +379,66 @@ class PostingsDatabaseTest {
         }
     }
 
+    /** The budget has one reused buffer, so the searches alternate between that and new ones. */
+    @Test
+    void concurrentSearchesOfSeveralWorkspacesEqualSequentialOnes(@TempDir Path directory) {
+        ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+        context = new PostingsContext(
+                new LocalDisk(directory, 64 << 20),
+                Runnable::run,
+                new SectionCache(() -> 100_000, metrics),
+                4_000_000,
+                0,
+                metrics);
+        database = PostingsDatabase.openDatabase(context, FORMAT, "text", TABLES);
+        try {
+            for (int count = 0; count < 12_000; count++) {
+                editPage(createKey("w" + random.nextInt(1 + count % 4), random.nextInt(2000)));
+                if (count % 5000 == 4999) {
+                    writeBuffer();
+                }
+            }
+            List<SearchKeywordsRequest> requests = IntStream.range(0, 2000)
+                    .mapToObj(index -> createRequest("w" + index % 4, "u" + index % 3, 1 + index % 100))
+                    .toList();
+            List<SearchKeywordsResponse> expected =
+                    requests.stream().map(this::search).toList();
+            assertThat(requests.parallelStream().map(this::search).toList()).isEqualTo(expected);
+            assertSearchEqualsScan("w0", "u1", 100, true);
+        } finally {
+            database.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputsOfASmallMergeStayUntilTheNextFlush(boolean crashes) {
+        startNode(8_000_000, 0);
+        importLargeWorkspace();
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < 100; index++) {
+                putPage(createKey("w", 100 * round + index), "title", "u1", createTexts(5));
+            }
+            writeBuffer();
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(node.getDisk().listDirectory("text/segments")).hasSize(4);
+
+        if (crashes) {
+            node.crash();
+            startNode(8_000_000, 0);
+            assertPostingsMatchPages();
+            database.flush();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        database.flush();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(node.getDisk().listDirectory("text/segments")).hasSize(2);
+        assertSearchEqualsScan("w", "u1", 100, true);
+        assertThat(context.discardedPostings.count()).isZero();
+    }
+
     @Test
     void searchIgnoresTheEndedChunksOfOneThatStartedLater() {
         EndedChunkCache cache = new EndedChunkCache(0);

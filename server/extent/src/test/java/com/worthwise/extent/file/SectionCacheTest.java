@@ -1,0 +1,42 @@
+package com.worthwise.extent.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SectionCacheTest {
+    private static final int SECTION_BYTES = 4096;
+
+    private final Object fileToken = new Object();
+    private final ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+
+    /** Priorities differ by at least 1, which exceeds the cache's margins. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void evictsTheSectionWithTheLowestRateOfItsLatestHit(long seed) {
+        int capacity = 20;
+        SectionCache cache = new SectionCache(() -> capacity * (SECTION_BYTES + 256L), metrics);
+        SplittableRandom random = new SplittableRandom(seed);
+        SequencedSet<Integer> expected = new LinkedHashSet<>();
+        for (int logRate = 0; logRate < 3000; logRate++) {
+            int index = random.nextInt(2 * capacity);
+            SectionCache.Key key = new SectionCache.Key(fileToken, (long) index * SECTION_BYTES, SECTION_BYTES);
+            SectionCache.CachedSection section = cache.pinSection(key, logRate);
+            assertThat(section != null).isEqualTo(expected.contains(index));
+            if (section == null) {
+                cache.offerSection(key, SECTION_BYTES, _ -> {}, SECTION_BYTES, logRate);
+            } else {
+                section.unpin();
+            }
+            expected.addLast(index);
+            if (expected.size() > capacity) {
+                expected.removeFirst();
+            }
+        }
+    }
+}
