@@ -141,6 +141,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Where a search waits, and what its threads cost](search-threads.md)
 - [Where the gateway's CPU goes](gateway-cpu.md)
 - [Waking a thread costs more than its work](threads-and-wake-ups.md)
+- [Scheduling is not what makes an edit expensive](thread-scheduling.md)
 - [Why the cached case became slower](cached-regression.md)
 - [What the correctness fixes cost](cost-of-the-correctness-fixes.md)
 - [One environment interface, one database for each replica](runtime-and-module-boundaries.md)

@@ -10,7 +10,7 @@
  *       up.
  *   <li>It is {@code down} after {@code cluster.failure_timeout} of silence, and its vector shards get new embedding
  *       owners. Heartbeats do not count during a gray failure, which {@link FaultyNodeDetector} finds with one large
- *       probe a second. A node with saturated cores stays up for 30 s without heartbeats while it answers on the
+ *       probe a second. They have their own threads at both ends. A node with saturated cores stays up for 30 s without heartbeats while it answers on the
  *       priority thread ({@link OverloadedNodeDetector}), although its leaders can change.
  *   <li>It is lost after a further {@code repair.delay}, and its replicas are replaced if another node can take them.
  *   <li>Its repair is deferred until {@code repair.domain_delay} if it went down together with its whole failure domain
