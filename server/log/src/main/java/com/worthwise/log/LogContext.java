@@ -135,6 +135,10 @@ final class LogContext {
         openReplicas.remove(replica);
     }
 
+    boolean hasLateFollower() {
+        return openReplicas.stream().anyMatch(PartitionReplica::hasLateFollower);
+    }
+
     long getFeedCacheBytesPerReplica() {
         return feedCacheBytes / Math.max(1, openReplicas.size());
     }

@@ -172,7 +172,7 @@ public final class LogService implements RoleService {
         }
         raftHost.listQuarantinedReplicas()
                 .forEach(replica -> targets.add(new QuarantinedFiles(replica.getName(), environment.getAddress())));
-        targets.add(new WalEraser(raftHost, environment.getTimer()));
+        targets.add(new WalEraser(raftHost, context));
         return targets;
     }
 

@@ -80,6 +80,7 @@ final class PartitionReplica implements StateMachine {
     private final PartitionBackup backup;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
+    private volatile boolean lateFollower;
     private boolean purgeScheduled;
     private boolean recoveredRangeRecorded;
 
@@ -149,6 +150,11 @@ final class PartitionReplica implements StateMachine {
         return current;
     }
 
+    /** Returns true if the leader's last command said that a store replica is behind. */
+    boolean hasLateFollower() {
+        return lateFollower;
+    }
+
     long getVersionMapBytes() {
         return versionMap.getSizeBytes();
     }
@@ -204,6 +210,7 @@ final class PartitionReplica implements StateMachine {
         LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
         commandBytes = bytes;
         commandOutcomes = command.getOutcomes();
+        lateFollower = command.getHasLateFollower();
         if (command.hasHistoryVersion()) {
             tail.setHistoryVersion(command.getHistoryVersion());
         }

@@ -25,6 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,24 @@ final class LateFollowerTest {
 
         assertThat(countCopiedBytes()).isPositive();
         assertThat(fetchBatches(leader, 0).getLast().getMayHaveSkipped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureWaitsForALateReplicaButNotForLong(boolean catchesUp) {
+        startCluster(1);
+        writeRounds();
+        CompletableFuture<?> erasure =
+                cluster.getService(follower).listErasureTargets().getLast().eraseRemovedContent();
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(fetchBatches(follower, 0)).noneMatch(FetchChangesResponse::getMayHaveSkipped);
+
+        if (catchesUp) {
+            reportVersions(getAppliedVersion(leader), getAppliedVersion(leader));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(catchesUp ? 6 : 66));
+
+        assertThat(erasure).isCompleted();
     }
 
     @Test

@@ -438,7 +438,8 @@ public final class LeaderWriter {
     private LogCommand.Builder stampCommand(LogCommand.Builder command) {
         lastProposalNanos = clock.getMonotonicNanos();
         if (context.rules().get().equals(RuleSet.CURRENT)) {
-            command.setHistoryVersion(tracker.getReplicaLags().getMinNeededVersion());
+            command.setHistoryVersion(tracker.getReplicaLags().getMinNeededVersion())
+                    .setHasLateFollower(tracker.getReplicaLags().hasLateReplica(clock.getMonotonicMillis()));
         }
         return command.setLogTimeMillis(logClock.getLogTimeMillis())
                 .setWallClockMillis(clock.getWallClockMillis())

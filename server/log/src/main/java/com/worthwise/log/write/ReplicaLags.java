@@ -17,12 +17,14 @@ import java.util.Map;
  */
 final class ReplicaLags {
     private static final long MAX_LAG_MILLIS = 20_000;
+    private static final long MIN_LATE_MILLIS = 2000;
     private static final long RATE_INTERVAL_MILLIS = 4000;
 
     /** A busy replica flushes at least this often, and a crash returns it to its last flush. */
     private static final long FLUSH_INTERVAL_MILLIS = 45_000;
 
     private final CounterHistory logVersions;
+    private final CounterHistory recentLogVersions = new CounterHistory(MIN_LATE_MILLIS, 0);
     private final CounterHistory offeredWrites = new CounterHistory(RATE_INTERVAL_MILLIS, 0);
     private Map<Long, Progress> replicasById = new LinkedHashMap<>();
 
@@ -64,6 +66,7 @@ final class ReplicaLags {
 
     void recordLogVersion(long version, long nowMillis) {
         logVersions.recordValue(version, nowMillis);
+        recentLogVersions.recordValue(version, nowMillis);
     }
 
     /** Counts one write, whether it is admitted or not. */
@@ -100,6 +103,17 @@ final class ReplicaLags {
             }
         }
         return ranges;
+    }
+
+    /** Returns true if a replica, silent or not, is not known to have the changes that this leader applied {@link #MIN_LATE_MILLIS} ago. */
+    boolean hasLateReplica(long nowMillis) {
+        long version = recentLogVersions.getEarlierValue(nowMillis);
+        for (Progress replica : replicasById.values()) {
+            if (Math.max(replica.neededVersion, replica.versions.getValue()) < version) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the version above which a replica can need the changes, or 0 without replicas. */
