@@ -42,13 +42,15 @@ public final class LogSettings {
     public static final Setting<Duration> LINGER = Setting.ofDuration(
             "log.linger",
             "10ms",
-            "Longest time that a write waits for the partition's previous log entry, or for other writes to share its own. A partition makes about two entries in this time at most, unless they are full.");
+            "Longest time that a write waits for the partition's previous log entry, or for other writes to share its own. A partition makes about two entries in this time at most, unless they are full. It grows up to fourfold while the CPU is scarce.");
 
     public static final Setting<Long> MAX_QUEUED_BYTES =
             Setting.ofSize("log.max_queued_bytes", "32MiB", "Writes that one partition queues before it answers 429.");
 
     public static final Setting<Long> FEED_CACHE_BYTES = Setting.ofSize(
-            "log.feed_cache_bytes", "128MiB", "Memory of a log node for the recent changes that the stores fetch.");
+            "log.feed_cache_bytes",
+            "128MiB",
+            "Memory of a log node for the latest changes that the stores fetch, and for its index of earlier ones in the write-ahead log.");
 
     public static final Setting<Long> MIN_FREE_DISK_BYTES = Setting.ofSize(
             "log.min_free_disk_bytes",

@@ -20,8 +20,8 @@ public final class ConsensusSettings {
     public static final Setting<Long> MAX_RETAINED_BYTES = Setting.ofSize(
             "raft.max_retained_bytes",
             "128MiB",
-            "Heap that a node spends on applied entries for lagging replicas. A replica that is further behind copies"
-                    + " state instead.");
+            "Heap that a node spends on applied entries for lagging replicas. A replica that is further behind gets"
+                    + " them from the write-ahead log, or copies state.");
 
     public static final Setting<Long> WAL_CHECKPOINT_BYTES = Setting.ofSize(
             "raft.wal_checkpoint_bytes",

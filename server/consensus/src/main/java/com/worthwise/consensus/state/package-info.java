@@ -14,8 +14,9 @@
  * <p>A snapshot is only a manifest: a log position, the membership and the state machine's applied index. Every group
  * starts from one at index 1.
  *
- * <p>The log on the heap is shortened when every member has the entries, or when the node exceeds
- * {@code raft.max_retained_bytes}. The log in the WAL is shortened after 100,000 entries of one group, or after
+ * <p>The log on the heap is shortened when every member has the entries. When the node exceeds
+ * {@code raft.max_retained_bytes}, applied entries are spilled: the leader reads them from the WAL for a late follower. One
+ * that has restarted, or whose entries the WAL has lost, copies state. The log in the WAL is shortened after 100,000 entries of one group, or after
  * {@code raft.wal_checkpoint_bytes} of all groups, idle ones included. That size is reduced to a sixth of the size of
  * the groups' databases, but not below 16 MiB.
  *

@@ -59,7 +59,7 @@ public final class WriteAheadLog {
     private static final int MIN_FREE_DIVISOR = 32;
 
     /** While the CPU is scarce, a sync waits for a multiple of this, so that it covers the entries of all groups in a round of writes. */
-    private static final Duration SYNC_LINGER = Duration.ofNanos(750_000);
+    private static final Duration SYNC_LINGER = Duration.ofNanos(1_500_000);
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 

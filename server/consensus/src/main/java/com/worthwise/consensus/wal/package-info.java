@@ -12,6 +12,9 @@
  * raft/wal-cut/N-K      the segments that were cut; each start reads them until every replica has recovered
  * </pre>
  *
+ * <p>A reclaimed segment stays in {@code raft/wal-spare} as history while a late follower or the feed can need it: at most 2 GiB, and a
+ * quarter of the free space beyond 2 GiB. No start reads it, an erasure deletes it, and a reader that finds it damaged uses the rows.
+ *
  * <h2>Damage</h2>
  *
  * <p>Replay stops at the first invalid frame. That is a torn write only if the manifest ends there, no later segment

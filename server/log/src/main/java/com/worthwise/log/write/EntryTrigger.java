@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when the prepared requests of a partition become an entry. They wait for the previous entry and for the requests that workers
  * are still preparing, but at most for the linger. So an idle partition adds no delay, and entries grow with the commit time.
  * Unless the node is idle, they also wait for the rest of their round, by {@link BatchScale}.
- * A token bucket allows two entries for each linger, in case the requests of a round do not arrive together. Thread-safe.
+ * A token bucket allows two entries for each linger, in case the requests of a round do not arrive together. That interval grows by
+ * {@link BatchScale} too, because the workers of a busy node spread a round over its whole length. Thread-safe.
  */
 final class EntryTrigger {
     /** With the default settings, the wait for the rest of a round is a tenth of the interval between rounds. */
@@ -40,7 +41,7 @@ final class EntryTrigger {
         this.loop = loop;
         this.cpuUtilization = cpuUtilization;
         this.clock = clock;
-        nextEntryNanos = clock.getMonotonicNanos() - linger.toNanos();
+        nextEntryNanos = clock.getMonotonicNanos() - BatchScale.MAX_FACTOR * linger.toNanos();
         this.queue = queue;
         this.linger = linger;
         this.proposeEntries = proposeEntries;
@@ -84,7 +85,7 @@ final class EntryTrigger {
     synchronized void recordProposedEntry() {
         unappliedEntryCount++;
         long nowNanos = clock.getMonotonicNanos();
-        long spacingNanos = linger.toNanos() / 2;
+        long spacingNanos = linger.toNanos() / 2 * Math.max(1, BatchScale.computeFactor(cpuUtilization.getAsDouble()));
         nextEntryNanos = Math.clamp(nextEntryNanos, nowNanos - spacingNanos, nowNanos) + spacingNanos;
     }
 

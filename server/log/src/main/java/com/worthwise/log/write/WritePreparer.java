@@ -78,8 +78,8 @@ public final class WritePreparer {
 
     private PreparedWrite.Operation prepareOperation(
             WriteOperation operation, ByteString storedRow, CompletableFuture<?> response) {
-        boolean needsRow =
-                operation.hasPut() || (state.hasLostTexts() && (operation.hasPatch() || operation.hasDelete()));
+        boolean needsRow = (operation.hasPut() && !operation.getPut().hasDelta())
+                || (state.hasLostTexts() && (operation.hasPut() || operation.hasPatch() || operation.hasDelete()));
         DocumentRow row = LogTables.decodeDocument(needsRow ? storedRow : ByteString.EMPTY);
         boolean textLost = state.isTextLost(row);
         WriteOperation encoded =

@@ -39,7 +39,8 @@
  *   <li>A put that adds a chunk gets {@code BACKLOG_FULL} if its workspace's backlog is at
  *       {@code backlog.max_chunks_per_workspace}, or at 4 times what is unused of
  *       {@code backlog.max_chunks_per_partition}. It also does if a store shard of the document trails by
- *       {@code backlog.max_store_lag_versions}. Only these bounds apply to a store that is down and to a stalled
+ *       {@code backlog.max_store_lag_versions}, or if one replica trails by 20 s and would fall further behind
+ *       ({@link ReplicaLags}). Only the configured bounds apply to a store that is down and to a stalled
  *       embedder.
  *   <li>A put gets {@code STORE_LAGGING} if a store shard of the document is congested and its window is full.
  * </ul>
@@ -62,12 +63,13 @@
  *
  * <p>{@link BulkWindow} always paces bulk puts, and single puts above 256 KiB. It also paces a single put whose new
  * chunks are over 16 KiB of work, once its workspace has had 256 KiB of such puts in that second. The work of a change
- * is its bytes, plus 256 for each chunk.
+ * is its bytes, plus 256 for each chunk. A new title adds half of the text, and is paced in a batch or above 32 KiB of text,
+ * unless its patch has readers.
  *
  * <p>The work that may wait for a replica is 75% of {@code backlog.max_store_lag} at its rate of the last second, and
  * at least 512 KiB. A single put, or a workspace with under 256 KiB of bulk puts a second, gets twice that window. The
  * single puts of a workspace with more get 1.5 times. A replica is ignored after 3 s without progress, or when it
- * trails by 10 s. If a shard is congested nevertheless, the backlog that bulk puts have left counts against them alone.
+ * trails by 10 s. Both times grow by 5 ms for each KB of its largest waiting change above 256 KiB. If a shard is congested nevertheless, the backlog that bulk puts have left counts against them alone.
  *
  * <h2>Log time</h2>
  *

@@ -16,7 +16,8 @@
  *   <li>Backlog reports share one call for each leading node, 4 times a second, or once a second while nothing changes.
  * </ul>
  *
- * <p>{@link FeedSources} avoids a member that fails, or lags by more than 1 s. After a partition split, {@code MOVED}
+ * <p>{@link FeedSources} avoids a member that fails, or lags by more than 1 s. A replica that is behind stays with its
+ * member, and tries the others before it accepts a batch that would put it behind its barrier. After a partition split, {@code MOVED}
  * leads the replica to the child that holds its range.
  *
  * <h2>Guards</h2>
@@ -38,7 +39,7 @@
  * 448 KiB, one at a time.
  *
  * <p>The time of those fetches and of the loop is charged to {@code recovery.max_busy_percent}, which the node's
- * replicas share. It is wall time, so a recovery slows down on a busy machine. Only the share of a batch that shortens
+ * replicas share, unless that is not set and the CPU is under 70% busy. It is wall time, so a recovery slows down on a busy machine. Only the share of a batch that shortens
  * the backlog is charged, so the replica catches up at any write rate that it can apply.
  *
  * <p>Without a serving peer it catches up at full speed, and a replica that was only paused serves meanwhile. The same
