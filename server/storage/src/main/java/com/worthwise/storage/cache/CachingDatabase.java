@@ -42,8 +42,6 @@ public final class CachingDatabase implements Database {
     /** Older than {@code activeBuffer}. It is empty unless a drain is running or has failed. */
     private WriteBuffer drainingBuffer;
 
-    private long writeCount;
-
     /** Grows whenever rows can have reached the delegate. */
     private long delegateChangeCount;
 
@@ -52,14 +50,10 @@ public final class CachingDatabase implements Database {
     private static final class TableState {
         final int index;
         final @Nullable TableCache cache;
-        /** True if the block cache serves the table better, because a block also holds the rows of later reads. */
-        final boolean readsNeighbors;
-
         long namespace;
 
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
-            readsNeighbors = table.layout() != Table.Layout.SMALL_VALUES;
             cache = switch (table.layout()) {
                 case SMALL_VALUES, CLUSTERED_VALUES -> memory.getRowCache();
                 case LARGE_VALUES -> memory.getReferenceCache();
@@ -97,11 +91,11 @@ public final class CachingDatabase implements Database {
         RowKey[] rowKeys = RowKey.wrapKeys(keys);
         List<byte @Nullable []> values = new ArrayList<>(rowKeys.length);
         List<byte[]> missingKeys = new ArrayList<>();
-        long observedWriteCount;
+        long observedChangeCount;
         long stamp = stateLock.readLock();
         try {
             checkOpen();
-            observedWriteCount = writeCount;
+            observedChangeCount = delegateChangeCount;
             if (state.cache != null) {
                 state.cache.prefetchRows(state.namespace, rowKeys);
             }
@@ -116,7 +110,7 @@ public final class CachingDatabase implements Database {
             stateLock.unlockRead(stamp);
         }
         if (!missingKeys.isEmpty()) {
-            addMissingValues(state, rowKeys, values, delegate.getValues(table, missingKeys), observedWriteCount);
+            addMissingValues(state, rowKeys, values, delegate.getValues(table, missingKeys), observedChangeCount);
         }
         for (int index = 0; index < rowKeys.length; index++) {
             if (RowCache.isAbsent(values.get(index))) {
@@ -137,7 +131,6 @@ public final class CachingDatabase implements Database {
         long bufferedBytes;
         long stamp = stateLock.writeLock();
         try {
-            writeCount++;
             if (!buffered) {
                 delegateChangeCount++;
                 delegate.write(batch);
@@ -293,7 +286,7 @@ public final class CachingDatabase implements Database {
             RowKey[] keys,
             List<byte @Nullable []> values,
             List<byte @Nullable []> loadedValues,
-            long observedWriteCount) {
+            long observedChangeCount) {
         long stamp = stateLock.readLock();
         try {
             for (int index = 0, loadedIndex = 0; index < keys.length; index++) {
@@ -301,12 +294,11 @@ public final class CachingDatabase implements Database {
                     byte[] loaded = loadedValues.get(loadedIndex++);
                     byte[] value = loaded == null ? RowCache.ABSENT : loaded;
                     values.set(index, value);
-                    if (state.cache != null && writeCount == observedWriteCount) {
-                        if (state.readsNeighbors) {
-                            state.cache.offerValue(state.namespace, keys[index], value);
-                        } else {
-                            state.cache.putValue(state.namespace, keys[index], value);
-                        }
+                    // Unless a drain has ended meanwhile, every later write of the row is still in a buffer.
+                    if (state.cache != null
+                            && delegateChangeCount == observedChangeCount
+                            && findBufferedValue(state, keys[index]) == null) {
+                        state.cache.putValue(state.namespace, keys[index], value);
                     }
                 }
             }
@@ -317,9 +309,11 @@ public final class CachingDatabase implements Database {
 
     private byte @Nullable [] findValue(TableState state, RowKey key) {
         byte[] value = state.cache == null ? null : state.cache.findValue(state.namespace, key);
-        if (value == null) {
-            value = activeBuffer.findValue(state.index, key);
-        }
+        return value == null ? findBufferedValue(state, key) : value;
+    }
+
+    private byte @Nullable [] findBufferedValue(TableState state, RowKey key) {
+        byte[] value = activeBuffer.findValue(state.index, key);
         return value == null ? drainingBuffer.findValue(state.index, key) : value;
     }
 

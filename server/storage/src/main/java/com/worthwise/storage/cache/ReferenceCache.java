@@ -1,9 +1,6 @@
 package com.worthwise.storage.cache;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
@@ -11,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set-associative table of blob references outside the Java heap, of 32 bytes each, so that reading a blob seldom needs RocksDB.
- * Thread-safe. It holds two hashes of 64 bits in place of a key. The second is a universal hash with a secret key, so no user can
- * choose IDs that collide. A hit moves an entry up by one position in its set, and a new entry of a full set replaces the last.
+ * Thread-safe. It holds the two hashes of a {@link RowKey} in place of the key.
+ * A hit moves an entry up by one position in its set, and a new entry of a full set replaces the last.
  *
  * <pre>set = 8 tags (8 bytes each, 0 if the entry is empty) | 8 times: second hash (8 bytes) | reference (16 bytes)</pre>
  */
@@ -31,7 +28,6 @@ final class ReferenceCache implements TableCache {
     private final Shard[] shards;
     private final int setCount;
     private final IntFunction<ByteBuffer> slabAllocator;
-    private final Hasher64 secretHasher;
 
     @SuppressWarnings("unused") // Written only, see prefetchRows.
     private int prefetchSink;
@@ -48,15 +44,12 @@ final class ReferenceCache implements TableCache {
         shards = new Shard[(int) Math.max(MIN_SHARD_COUNT, Math.ceilDiv(capacityBytes, MAX_SHARD_BYTES))];
         Arrays.setAll(shards, _ -> new Shard());
         setCount = (int) Math.max(1, capacityBytes / shards.length / SET_BYTES);
-        // The key decides no placement, so simulations stay deterministic.
-        SecureRandom random = new SecureRandom();
-        secretHasher = Hashing.polymurHash2_0(random.nextLong(), random.nextLong());
     }
 
     @Override
     public byte @Nullable [] findValue(long namespace, RowKey key) {
         long tag = computeTag(namespace, key);
-        long secretHash = secretHasher.hashBytesToLong(key.bytes);
+        long secretHash = key.getSecretHash();
         Shard shard = getShard(tag);
         shard.lock.lock();
         try {
@@ -81,11 +74,6 @@ final class ReferenceCache implements TableCache {
 
     @Override
     public void putValue(long namespace, RowKey key, byte[] value) {
-        storeValue(namespace, key, value, true);
-    }
-
-    @Override
-    public void offerValue(long namespace, RowKey key, byte[] value) {
         storeValue(namespace, key, value, true);
     }
 
@@ -118,7 +106,7 @@ final class ReferenceCache implements TableCache {
     /** Unless it {@code evicts}, it needs a free entry, and stores no absence. It always removes an earlier value. */
     private boolean storeValue(long namespace, RowKey key, byte[] value, boolean evicts) {
         long tag = computeTag(namespace, key);
-        long secretHash = secretHasher.hashBytesToLong(key.bytes);
+        long secretHash = key.getSecretHash();
         Shard shard = getShard(tag);
         shard.lock.lock();
         try {

@@ -22,11 +22,11 @@ public final class RowMemory {
     final BufferPool blockPool = WriteBuffer.createBlockPool();
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Blob references get half of {@code cacheBytes}, rows 30%, and derived values 20%. The write-back buffers are on the Java heap. */
+    /** Rows get 70% of {@code cacheBytes}, blob references 25%, and derived values 5%. The write-back buffers are on the Java heap. */
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
-        rows = new RowCache(cacheBytes * 3 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
-        derivedValues = new RowCache(cacheBytes / 5, MIN_MEAN_VALUE_BYTES, slabAllocator);
-        references = new ReferenceCache(cacheBytes / 2, slabAllocator);
+        rows = new RowCache(cacheBytes * 7 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(cacheBytes / 20, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        references = new ReferenceCache(cacheBytes / 4, slabAllocator);
         this.writeBackBudget = writeBackBudget;
     }
 

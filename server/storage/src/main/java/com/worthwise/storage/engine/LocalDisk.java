@@ -11,8 +11,11 @@ import java.nio.file.Path;
 
 /** The storage engine on a directory of the local file system, with RocksDB as its row store. */
 public final class LocalDisk extends StorageEngine {
-    /** Of the caches of rows, blob references and derived values together. */
-    private static final double ROW_CACHE_SHARE = 0.25;
+    // RocksDB gets the fixed bytes and its share, within the maximum. A cached row takes less memory than its part of
+    // the cached blocks.
+    private static final long ROCKSDB_FIXED_BYTES = 24 << 20;
+    private static final double ROCKSDB_SHARE = 0.33;
+    private static final double MAX_ROCKSDB_SHARE = 0.75;
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long WRITE_BACK_BYTES = 4 << 20;
@@ -32,7 +35,7 @@ public final class LocalDisk extends StorageEngine {
 
     /** {@code compressesAllRows} is the setting {@code storage.compress_all_rows}. */
     public LocalDisk(Path root, long memoryBytes, boolean compressesAllRows) {
-        this(new LocalVolume(root), memoryBytes, (long) (ROW_CACHE_SHARE * memoryBytes), compressesAllRows);
+        this(new LocalVolume(root), memoryBytes, computeRowCacheBytes(memoryBytes), compressesAllRows);
     }
 
     private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes, boolean compressesAllRows) {
@@ -58,5 +61,11 @@ public final class LocalDisk extends StorageEngine {
     /** Returns the sum of the sizes of all files in the directory. It reads every subdirectory. */
     public long measureUsedBytes() {
         return volume.measureUsedBytes();
+    }
+
+    /** Returns the size of the caches of rows, blob references and derived values together. */
+    private static long computeRowCacheBytes(long memoryBytes) {
+        return memoryBytes
+                - (long) Math.min(MAX_ROCKSDB_SHARE * memoryBytes, ROCKSDB_FIXED_BYTES + ROCKSDB_SHARE * memoryBytes);
     }
 }

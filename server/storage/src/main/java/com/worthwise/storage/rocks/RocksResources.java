@@ -44,7 +44,7 @@ final class RocksResources {
     private static final double PROTECTED_CACHE_SHARE = 0.35;
 
     /** Below this, the fixed cost of hundreds of databases exceeds the memory, so the options minimize that cost. */
-    private static final long SMALL_ENGINE_BYTES = 84 * MIB;
+    private static final long SMALL_ENGINE_BYTES = 60 * MIB;
 
     /** Below this, the options also minimize the open files, for 60% more written bytes. */
     private static final long MINIMAL_ENGINE_BYTES = 40 * MIB;
@@ -144,7 +144,7 @@ final class RocksResources {
                 .setArenaBlockSize(Math.clamp(Long.highestOneBit(memoryBytes / 4096), 16 << 10, MIB / 4))
                 .setMaxWriteBufferNumber(4)
                 // Keys are random, so each compaction of level 0 rewrites the whole next level.
-                .setLevel0FileNumCompactionTrigger(12)
+                .setLevel0FileNumCompactionTrigger(18)
                 .setLevel0SlowdownWritesTrigger(WriteStallLimits.SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(WriteStallLimits.STOP_FILE_COUNT)
                 // Small memtables make level 0 small, so the next level must be small too.
@@ -154,19 +154,19 @@ final class RocksResources {
             case LARGE_VALUES -> {
                 // The reference cache serves most reads.
                 tuneForPointReads(options, format, memoryBytes);
-                options.setLevel0FileNumCompactionTrigger(8).setOptimizeFiltersForHits(true);
+                options.setLevel0FileNumCompactionTrigger(12).setOptimizeFiltersForHits(true);
             }
             case CLUSTERED_VALUES -> {
                 tuneForPointReads(options, format, memoryBytes);
                 format.setBlockSize(16_384);
                 // Each file of level 0 holds some rows of a request. The rows exist, so the last level needs no filter.
-                options.setLevel0FileNumCompactionTrigger(4).setOptimizeFiltersForHits(true);
+                options.setLevel0FileNumCompactionTrigger(6).setOptimizeFiltersForHits(true);
             }
             case WRITE_MOSTLY_VALUES, ARCHIVED_VALUES -> {
                 // Such an index is usually evicted. Two levels make a miss small, but would slow frequent reads by 15%.
                 format.setIndexType(IndexType.kTwoLevelIndexSearch);
                 format.setFilterPolicy(new BloomFilter(10));
-                options.setLevel0FileNumCompactionTrigger(16).setOptimizeFiltersForHits(true);
+                options.setLevel0FileNumCompactionTrigger(20).setOptimizeFiltersForHits(true);
             }
             case QUEUE -> format.setFilterPolicy(new BloomFilter(10));
             case SCANNED_VALUES -> {
