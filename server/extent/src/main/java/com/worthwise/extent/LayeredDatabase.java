@@ -8,6 +8,7 @@ import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,6 +90,11 @@ public class LayeredDatabase implements Database {
     @Override
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
         return rows.getValues(table, keys);
+    }
+
+    @Override
+    public List<@Nullable ByteString> readValues(Table table, List<byte[]> keys, ByteBuffer scratch) {
+        return rows.readValues(table, keys, scratch);
     }
 
     @Override

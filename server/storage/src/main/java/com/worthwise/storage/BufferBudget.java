@@ -80,6 +80,10 @@ public final class BufferBudget {
         return totalBytes.get() > maxBytes;
     }
 
+    public long getMaxBytes() {
+        return maxBytes;
+    }
+
     public long getTotalBytes() {
         return totalBytes.get();
     }

@@ -1,5 +1,9 @@
 package com.worthwise.runtime.disk;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +13,18 @@ public interface DatabaseReader {
 
     /** Returns the values of {@code keys} in order, with null for an absent key. */
     List<byte @Nullable []> getValues(Table table, List<byte[]> keys);
+
+    /**
+     * Like {@link #getValues}, but it may read large values into the remaining part of the heap buffer {@code scratch}, whose
+     * position then advances. The results are valid until the caller reuses that part.
+     */
+    default List<@Nullable ByteString> readValues(Table table, List<byte[]> keys, ByteBuffer scratch) {
+        List<@Nullable ByteString> values = new ArrayList<>(keys.size());
+        for (byte[] value : getValues(table, keys)) {
+            values.add(value == null ? null : UnsafeByteOperations.unsafeWrap(value));
+        }
+        return values;
+    }
 
     /** Hints that {@link #getValue} will read most rows of a range of {@code table}, in ascending order. A snapshot may then read ahead. */
     default void enableReadAhead(Table table) {}

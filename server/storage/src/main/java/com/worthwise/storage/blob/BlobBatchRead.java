@@ -1,5 +1,7 @@
 package com.worthwise.storage.blob;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.runtime.disk.FileRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,12 +25,40 @@ final class BlobBatchRead {
 
     private record Request(List<Location> locations, long offset, ByteBuffer target) {}
 
+    private interface ValueFactory<V> {
+        V createValue(byte[] bytes, int offset, int length);
+    }
+
     private BlobBatchRead() {}
 
     /** A null row has a null value. */
     static List<byte @Nullable []> readValues(
             BlobContext context, BlobDirectory.FileSet files, List<byte @Nullable []> referenceRows) {
-        List<byte @Nullable []> values = new ArrayList<>(referenceRows.size());
+        return readValues(
+                context,
+                files,
+                referenceRows,
+                ByteBuffer.allocate(0),
+                (bytes, offset, length) ->
+                        length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+
+    /** The same, into the remaining part of the heap buffer {@code scratch} as far as the values fit. */
+    static List<@Nullable ByteString> readValues(
+            BlobContext context,
+            BlobDirectory.FileSet files,
+            List<byte @Nullable []> referenceRows,
+            ByteBuffer scratch) {
+        return readValues(context, files, referenceRows, scratch, UnsafeByteOperations::unsafeWrap);
+    }
+
+    private static <V> List<@Nullable V> readValues(
+            BlobContext context,
+            BlobDirectory.FileSet files,
+            List<byte @Nullable []> referenceRows,
+            ByteBuffer scratch,
+            ValueFactory<V> factory) {
+        List<@Nullable V> values = new ArrayList<>(referenceRows.size());
         List<Location> locations = new ArrayList<>(referenceRows.size());
         for (byte[] row : referenceRows) {
             BlobReference reference = row == null ? null : BlobReference.parseRow(row);
@@ -37,10 +67,10 @@ final class BlobBatchRead {
                 locations.add(new Location(
                         values.size(), reference, file, file.findOffset(reference.address(), reference.length())));
             }
-            values.add(reference == null ? null : new byte[0]);
+            values.add(reference == null || reference.length() > 0 ? null : factory.createValue(new byte[0], 0, 0));
         }
         locations.sort(Comparator.comparingLong(location -> location.reference.address()));
-        List<Request> requests = mergeLocations(locations);
+        List<Request> requests = mergeLocations(locations, scratch);
         List<FileRead> reads = new ArrayList<>(requests.size());
         for (Request request : requests) {
             BlobFile file = request.locations.getFirst().file;
@@ -53,12 +83,14 @@ final class BlobBatchRead {
         }
         context.readBatch(reads);
         for (Request request : requests) {
-            request.locations.forEach(location -> values.set(location.valueIndex, extractValue(request, location)));
+            for (Location location : request.locations) {
+                values.set(location.valueIndex, extractValue(request, location, factory));
+            }
         }
         return values;
     }
 
-    private static List<Request> mergeLocations(List<Location> locations) {
+    private static List<Request> mergeLocations(List<Location> locations, ByteBuffer scratch) {
         List<Request> requests = new ArrayList<>(locations.size());
         for (int startIndex = 0, endIndex = 1; startIndex < locations.size(); startIndex = endIndex++) {
             Location first = locations.get(startIndex);
@@ -72,21 +104,28 @@ final class BlobBatchRead {
                 }
                 endOffset = Math.max(endOffset, next.getEndOffset());
             }
-            ByteBuffer target = ByteBuffer.allocate((int) (endOffset - first.offset));
+            ByteBuffer target = allocateTarget((int) (endOffset - first.offset), scratch);
             requests.add(new Request(locations.subList(startIndex, endIndex), first.offset, target));
         }
         return requests;
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // mergeLocations allocates each target.
-    private static byte[] extractValue(Request request, Location location) {
-        int startIndex = (int) (location.offset - request.offset);
-        byte[] value = request.locations.size() == 1
-                ? request.target.array()
-                : Arrays.copyOfRange(request.target.array(), startIndex, startIndex + location.reference.length());
-        if (BlobReference.computeChecksum(value) != location.reference.checksum()) {
+    private static ByteBuffer allocateTarget(int sizeBytes, ByteBuffer scratch) {
+        if (sizeBytes > scratch.remaining()) {
+            return ByteBuffer.allocate(sizeBytes);
+        }
+        scratch.position(scratch.position() + sizeBytes);
+        return scratch.slice(scratch.position() - sizeBytes, sizeBytes);
+    }
+
+    private static <V> V extractValue(Request request, Location location, ValueFactory<V> factory) {
+        ByteBuffer target = request.target;
+        int startIndex = target.arrayOffset() + (int) (location.offset - request.offset);
+        byte[] bytes = target.array();
+        int length = location.reference.length();
+        if (BlobReference.computeChecksum(bytes, startIndex, length) != location.reference.checksum()) {
             throw location.file.createCorruption("has a checksum mismatch", location.reference.address());
         }
-        return value;
+        return factory.createValue(bytes, startIndex, length);
     }
 }

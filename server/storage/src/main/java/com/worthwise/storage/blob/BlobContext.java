@@ -1,23 +1,20 @@
 package com.worthwise.storage.blob;
 
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.FileRead;
-import com.worthwise.storage.BufferPool;
 import com.worthwise.storage.TaskRunner;
 import com.worthwise.storage.file.Volume;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the blob files of all databases of a node share. */
 public final class BlobContext {
-    private static final int MAX_IDLE_BUFFER_COUNT = 8;
 
     final Volume volume;
     final TaskRunner tasks;
     final CollectionScheduler scheduler;
-    final BufferPool appendBuffers =
-            new BufferPool(MAX_IDLE_BUFFER_COUNT, () -> ByteBuffer.allocate(BlobLog.BUFFER_BYTES));
+    final BufferPool tailBuffers;
     final long minFileBytes;
     /** Less garbage than this in a database is not worth the flush and the new file that a collection causes. */
     final long minGarbageBytes;
@@ -26,7 +23,9 @@ public final class BlobContext {
     private final AtomicLong totalFileBytes = new AtomicLong();
 
     /** The files use the page cache while they total at most {@code maxCachedBytes}. */
-    public BlobContext(Volume volume, TaskRunner tasks, long minFileBytes, long maxCachedBytes) {
+    public BlobContext(
+            Volume volume, TaskRunner tasks, long minFileBytes, long maxCachedBytes, BufferPool tailBuffers) {
+        this.tailBuffers = tailBuffers;
         this.maxCachedBytes = maxCachedBytes;
         this.volume = volume;
         this.tasks = tasks;

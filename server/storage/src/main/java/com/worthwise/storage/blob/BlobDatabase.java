@@ -1,10 +1,12 @@
 package com.worthwise.storage.blob;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.storage.file.IoStatistics;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +36,6 @@ public final class BlobDatabase implements Database {
     private static final double MIN_COLLECTED_GARBAGE_SHARE = 0.8;
 
     private static final double MAX_GARBAGE_RATIO_AFTER_COMPACTION = 0.02;
-
-    /** The log writes its archive in batches of a few values. A store's batches are large already. */
-    private static final int ARCHIVE_TAIL_BYTES = 16 << 10;
 
     private final Database delegate;
     private final BlobContext context;
@@ -89,6 +89,15 @@ public final class BlobDatabase implements Database {
     @Override
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
         return readValues(table, () -> delegate.getValues(table, keys));
+    }
+
+    @Override
+    public List<@Nullable ByteString> readValues(Table table, List<byte[]> keys, ByteBuffer scratch) {
+        return BlobReader.hasBlobs(table)
+                ? resolveReferences(
+                        () -> delegate.getValues(table, keys),
+                        (files, rows) -> BlobBatchRead.readValues(context, files, rows, scratch))
+                : delegate.readValues(table, keys, scratch);
     }
 
     @Override
@@ -267,8 +276,9 @@ public final class BlobDatabase implements Database {
 
     private static BlobDatabase createDatabase(
             BlobContext context, BlobDirectory directory, List<Table> tables, Function<Runnable, Database> rowOpener) {
+        // The log writes its archive in batches of a few values. A store's batches are large already.
         boolean archived = tables.stream().anyMatch(table -> table.layout() == Table.Layout.ARCHIVED_VALUES);
-        BlobLog log = new BlobLog(directory, context.tasks, context.minFileBytes, archived ? ARCHIVE_TAIL_BYTES : 0);
+        BlobLog log = new BlobLog(directory, context.tasks, context.minFileBytes, archived);
         try {
             return new BlobDatabase(rowOpener.apply(log::syncFiles), tables, context, log);
         } catch (DiskException e) {
@@ -366,14 +376,19 @@ public final class BlobDatabase implements Database {
     }
 
     private List<byte @Nullable []> readValues(Table table, Supplier<List<byte @Nullable []>> rowReader) {
-        if (!BlobReader.hasBlobs(table)) {
-            return rowReader.get();
-        }
+        return BlobReader.hasBlobs(table)
+                ? resolveReferences(rowReader, BlobDirectory.FileSet::readValues)
+                : rowReader.get();
+    }
+
+    private <V> V resolveReferences(
+            Supplier<List<byte @Nullable []>> rowReader,
+            BiFunction<BlobDirectory.FileSet, List<byte @Nullable []>, V> valueReader) {
         while (true) {
             try (BlobDirectory.FileSet files = log.directory.pinFiles()) {
                 List<byte @Nullable []> rows = rowReader.get();
                 if (files.isCurrent()) {
-                    return files.readValues(rows);
+                    return valueReader.apply(files, rows);
                 }
             }
         }

@@ -75,7 +75,7 @@ final class BlobDirectory {
             }
             for (BlobFile file : files) {
                 if (setCounts.computeIfPresent(file, (_, count) -> count == 1 ? null : count - 1) == null) {
-                    file.file.close();
+                    file.close();
                 }
             }
         }
@@ -93,7 +93,7 @@ final class BlobDirectory {
         try {
             openFiles(files, damaged);
         } catch (DiskException e) {
-            files.forEach(file -> file.file.close());
+            files.forEach(BlobFile::close);
             throw e;
         }
         publishFiles(List.of(), files);
@@ -139,7 +139,7 @@ final class BlobDirectory {
     /** Creates an empty appended file, whose directory entry is not yet durable. */
     BlobFile createFile(long startAddress) {
         BlobFile file = new BlobFile(
-                volume, Volume.joinPath(path, BlobFile.formatName(startAddress, BlobFile.APPENDED_SUFFIX)));
+                context, Volume.joinPath(path, BlobFile.formatName(startAddress, BlobFile.APPENDED_SUFFIX)));
         publishFiles(List.of(), List.of(file));
         return file;
     }
@@ -154,7 +154,7 @@ final class BlobDirectory {
                 volume.renamePath(packedPath, target);
                 volume.syncDirectory(path);
             }
-            publishFiles(sources, packedPath == null ? List.of() : List.of(new BlobFile(volume, target)));
+            publishFiles(sources, packedPath == null ? List.of() : List.of(new BlobFile(context, target)));
             for (BlobFile source : sources) {
                 if (packedPath == null || !source.path.equals(target)) {
                     volume.deleteTree(source.path);
@@ -183,7 +183,7 @@ final class BlobDirectory {
         reportSize(0);
         List<BlobFile> files = List.copyOf(setCounts.keySet());
         setCounts.clear();
-        files.forEach(file -> file.file.close());
+        files.forEach(BlobFile::close);
     }
 
     private void openFiles(List<BlobFile> files, boolean damaged) {
@@ -194,7 +194,7 @@ final class BlobDirectory {
             if (files.isEmpty()
                     || BlobFile.parseStartAddress(filePath) > files.getLast().getLastSourceAddress()) {
                 try {
-                    files.add(new BlobFile(volume, filePath));
+                    files.add(new BlobFile(context, filePath));
                 } catch (DiskException e) {
                     if (!damaged || e.getKind() != DiskException.Kind.CORRUPT || e.isReadError()) {
                         throw e;
@@ -227,7 +227,7 @@ final class BlobDirectory {
         FileSet previousSet;
         synchronized (this) {
             if (closed) {
-                addedFiles.forEach(file -> file.file.close());
+                addedFiles.forEach(BlobFile::close);
                 throw new DiskException(DiskException.Kind.CLOSED, path + " is closed", null);
             }
             previousSet = currentSet;

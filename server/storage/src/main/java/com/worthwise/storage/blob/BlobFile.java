@@ -1,8 +1,8 @@
 package com.worthwise.storage.blob;
 
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.DiskException;
 import com.worthwise.runtime.disk.DiskFile;
-import com.worthwise.storage.BufferPool;
 import com.worthwise.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -33,14 +33,18 @@ final class BlobFile {
     volatile long writtenBytes;
 
     private final @Nullable BlobExtents extents;
+    private final BufferPool tailBuffers;
     /** Guarded by the monitor. Its position is the size of the tail. */
     private @Nullable ByteBuffer tail;
 
+    private boolean closed;
+
     /** Opens or creates the file. */
-    BlobFile(Volume volume, String path) {
+    BlobFile(BlobContext context, String path) {
+        tailBuffers = context.tailBuffers;
         this.path = path;
         startAddress = parseStartAddress(path);
-        file = volume.openFile(path);
+        file = context.volume.openFile(path);
         try {
             sizeBytes = file.getSizeBytes();
             syncedBytes = sizeBytes;
@@ -86,32 +90,45 @@ final class BlobFile {
     }
 
     /** Appends {@code values} of {@code byteCount} bytes in all. If that fails, the earlier values stay readable. */
-    synchronized void appendValues(List<byte[]> values, long byteCount, int maxTailBytes, BufferPool buffers) {
-        if (sizeBytes - writtenBytes + byteCount <= maxTailBytes) {
-            if (tail == null) {
-                tail = ByteBuffer.allocate(maxTailBytes);
-            }
+    synchronized void appendValues(List<byte[]> values, long byteCount, boolean keepsTail) {
+        if (tail != null && byteCount > tail.remaining()) {
+            writeTail();
+        }
+        if (tail == null && !closed) {
+            tail = tailBuffers.tryAcquireBuffer();
+        }
+        if (keepsTail && tail != null && byteCount <= tail.remaining()) {
             values.forEach(tail::put);
         } else {
-            writeValues(values, buffers);
+            writeValues(values, byteCount);
             writtenBytes = sizeBytes + byteCount;
         }
         sizeBytes += byteCount;
     }
 
-    /** Writes the tail to the file, and frees its memory. */
-    synchronized void writeTail(BufferPool buffers) {
-        if (writtenBytes < sizeBytes) {
-            writeValues(List.of(), buffers);
+    /** Writes the tail to the file, and releases its buffer. */
+    synchronized void writeTail() {
+        if (tail != null) {
+            file.write(writtenBytes, tail.slice(0, tail.position()));
             writtenBytes = sizeBytes;
+            releaseTail();
         }
-        tail = null;
+    }
+
+    /** Discards the tail, which no durable row refers to. */
+    synchronized void close() {
+        closed = true;
+        releaseTail();
+        file.close();
     }
 
     /** Fills {@code target} with the bytes from {@code offset}, from the page cache and the tail. */
     void readRecentBytes(long offset, ByteBuffer target) {
         int fileByteCount;
         synchronized (this) {
+            if (closed) {
+                throw new DiskException(DiskException.Kind.CLOSED, path + " is closed", null);
+            }
             fileByteCount = Math.clamp(writtenBytes - offset, 0, target.remaining());
             if (tail != null && fileByteCount < target.remaining()) {
                 target.put(
@@ -126,18 +143,21 @@ final class BlobFile {
         }
     }
 
-    private void writeValues(List<byte[]> values, BufferPool buffers) {
-        ByteBuffer buffer = buffers.acquireBuffer();
-        BufferedFileWriter writer = new BufferedFileWriter(file, writtenBytes, buffer);
-        if (tail != null) {
-            writer.writeBytes(tail.slice(0, tail.position()));
+    /** Writes through the buffer of the tail, which must be empty, if there is one. */
+    private void writeValues(List<byte[]> values, long byteCount) {
+        ByteBuffer buffer = tail != null ? tail : ByteBuffer.allocate(Math.clamp(byteCount, 1, BlobLog.BUFFER_BYTES));
+        try {
+            BufferedFileWriter writer = new BufferedFileWriter(file, writtenBytes, buffer);
+            values.forEach(value -> writer.writeBytes(ByteBuffer.wrap(value)));
+            writer.flushBuffer();
+        } finally {
+            releaseTail();
         }
-        values.forEach(value -> writer.writeBytes(ByteBuffer.wrap(value)));
-        writer.flushBuffer();
-        buffers.releaseBuffer(buffer);
-        if (tail != null) {
-            tail.clear();
-        }
+    }
+
+    private void releaseTail() {
+        tailBuffers.releaseBuffer(tail);
+        tail = null;
     }
 
     DiskException createCorruption(String problem, long address) {

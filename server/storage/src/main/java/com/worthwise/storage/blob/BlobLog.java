@@ -21,7 +21,7 @@ final class BlobLog {
 
     private final Executor executor;
     private final long minFileBytes;
-    private final int maxTailBytes;
+    private final boolean keepsTail;
     private final Object syncLock = new Object();
     private @Nullable BlobFile activeFile;
     private long activeFileTargetBytes;
@@ -34,9 +34,9 @@ final class BlobLog {
     private boolean directoryUnsynced;
     private boolean syncScheduled;
 
-    /** Up to {@code maxTailBytes} of the last values are written only with later ones, or by {@link #syncFiles}. */
-    BlobLog(BlobDirectory directory, Executor executor, long minFileBytes, int maxTailBytes) {
-        this.maxTailBytes = maxTailBytes;
+    /** If it {@code keepsTail}, the last values can be written only with later ones, or by {@link #syncFiles}. */
+    BlobLog(BlobDirectory directory, Executor executor, long minFileBytes, boolean keepsTail) {
+        this.keepsTail = keepsTail;
         this.directory = directory;
         this.executor = executor;
         this.minFileBytes = minFileBytes;
@@ -62,7 +62,7 @@ final class BlobLog {
         activeFile = null;
         nextAddress = address + 1;
         long byteCount = address - file.getEndAddress();
-        file.appendValues(values, byteCount, maxTailBytes, directory.context.appendBuffers);
+        file.appendValues(values, byteCount, keepsTail);
         addUnsyncedBytes(file, byteCount, created);
         if (created) {
             activeFileTargetBytes = getTargetFileBytes();
@@ -91,7 +91,7 @@ final class BlobLog {
             }
             for (BlobFile file : files) {
                 try {
-                    file.writeTail(directory.context.appendBuffers);
+                    file.writeTail();
                     long sizeBytes = file.writtenBytes;
                     directory.context.syncFile(file.file);
                     file.syncedBytes = sizeBytes;

@@ -23,8 +23,12 @@ record BlobReference(long address, int length, int checksum) {
     }
 
     static int computeChecksum(byte[] value) {
+        return computeChecksum(value, 0, value.length);
+    }
+
+    static int computeChecksum(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(value);
+        checksum.update(bytes, offset, length);
         return (int) checksum.getValue();
     }
 

@@ -50,10 +50,14 @@ public final class CachingDatabase implements Database {
     private static final class TableState {
         final int index;
         final @Nullable TableCache cache;
+        /** True if a miss costs less, because one block holds several rows of a read. */
+        final boolean readsNeighbors;
+
         long namespace;
 
         TableState(Table table, int index, RowMemory memory) {
             this.index = index;
+            readsNeighbors = table.layout() != Table.Layout.SMALL_VALUES;
             cache = switch (table.layout()) {
                 case SMALL_VALUES, CLUSTERED_VALUES -> memory.getRowCache();
                 case LARGE_VALUES -> memory.getReferenceCache();
@@ -298,7 +302,11 @@ public final class CachingDatabase implements Database {
                     if (state.cache != null
                             && delegateChangeCount == observedChangeCount
                             && findBufferedValue(state, keys[index]) == null) {
-                        state.cache.putValue(state.namespace, keys[index], value);
+                        if (state.readsNeighbors) {
+                            state.cache.offerValue(state.namespace, keys[index], value);
+                        } else {
+                            state.cache.putValue(state.namespace, keys[index], value);
+                        }
                     }
                 }
             }
@@ -388,12 +396,11 @@ public final class CachingDatabase implements Database {
         try {
             delegateChangeCount++;
             budgetedBuffer.setSizeBytes(activeBuffer.getSizeBytes());
-            drainingBuffer.releaseBlocks();
+            WriteBuffer emptyBuffer = drainingBuffer;
+            emptyBuffer.clearRows();
             if (startsDrain) {
                 drainingBuffer = activeBuffer;
-                activeBuffer = new WriteBuffer(memory.blockPool);
-            } else {
-                drainingBuffer = new WriteBuffer(memory.blockPool);
+                activeBuffer = emptyBuffer;
             }
         } finally {
             stateLock.unlockWrite(stamp);

@@ -78,6 +78,11 @@ final class ReferenceCache implements TableCache {
     }
 
     @Override
+    public void offerValue(long namespace, RowKey key, byte[] value) {
+        storeValue(namespace, key, value, true);
+    }
+
+    @Override
     public void updateValue(long namespace, RowKey key, byte[] value) {
         storeValue(namespace, key, value, false);
     }

@@ -65,7 +65,8 @@ final class RowCache implements TableCache {
     }
 
     /** Like {@link #putValue}, but a full cache admits few values, so that those which are read once seldom displace frequent ones. */
-    void offerValue(long namespace, RowKey key, byte[] value) {
+    @Override
+    public void offerValue(long namespace, RowKey key, byte[] value) {
         if (getShard(computeHash(namespace, key)).admitsValue()) {
             putValue(namespace, key, value);
         }

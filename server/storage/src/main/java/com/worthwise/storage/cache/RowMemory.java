@@ -1,8 +1,8 @@
 package com.worthwise.storage.cache;
 
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.ValueCache;
 import com.worthwise.storage.BufferBudget;
-import com.worthwise.storage.BufferPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,20 +14,33 @@ import org.jspecify.annotations.Nullable;
 public final class RowMemory {
     private static final int MIN_MEAN_ROW_BYTES = 128;
     private static final int MIN_MEAN_VALUE_BYTES = 512;
+    private static final int BLOB_TAIL_BYTES = 64 << 10;
 
     private final RowCache rows;
     private final RowCache derivedValues;
     private final ReferenceCache references;
     final BufferBudget writeBackBudget;
-    final BufferPool blockPool = WriteBuffer.createBlockPool();
+    final BufferPool blockPool;
+    private final BufferPool blobTailPool;
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Rows get 70% of {@code cacheBytes}, blob references 25%, and derived values 5%. The write-back buffers are on the Java heap. */
+    /** Rows get 70% of {@code cacheBytes}, blob references 25%, and derived values 5%. The pooled write buffers
+     * add 5/4 of {@code writeBackBudget}. */
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
         rows = new RowCache(cacheBytes * 7 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
         derivedValues = new RowCache(cacheBytes / 20, MIN_MEAN_VALUE_BYTES, slabAllocator);
         references = new ReferenceCache(cacheBytes / 4, slabAllocator);
         this.writeBackBudget = writeBackBudget;
+        long writeBackBytes = writeBackBudget.getMaxBytes();
+        blockPool = new BufferPool(
+                writeBackBytes / WriteBuffer.BLOCK_BYTES, () -> slabAllocator.apply(WriteBuffer.BLOCK_BYTES));
+        blobTailPool = new BufferPool(
+                Math.ceilDiv(writeBackBytes / 4, BLOB_TAIL_BYTES), () -> slabAllocator.apply(BLOB_TAIL_BYTES));
+    }
+
+    /** Returns the buffers in which blob files collect their last values. */
+    public BufferPool getBlobTailPool() {
+        return blobTailPool;
     }
 
     /** Returns the cache of the tables with small values. */

@@ -10,6 +10,9 @@ interface TableCache {
     /** Adds or replaces a value that was read. */
     void putValue(long namespace, RowKey key, byte[] value);
 
+    /** Like {@link #putValue}, but the cache may prefer the values that it has. */
+    void offerValue(long namespace, RowKey key, byte[] value);
+
     /** Records a write, after which the cache has either {@code value} or nothing for {@code key}. */
     void updateValue(long namespace, RowKey key, byte[] value);
 

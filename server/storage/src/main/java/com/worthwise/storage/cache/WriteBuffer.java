@@ -1,8 +1,8 @@
 package com.worthwise.storage.cache;
 
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
-import com.worthwise.storage.BufferPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest mutation of each row, for all tables of a database. Not thread-safe. It consists of a few large arrays,
- * because rows stay here for seconds and the garbage collector would have to trace and copy each object.
+ * The latest mutation of each row, for all tables of a database. Not thread-safe. Its blocks are outside the heap, and its
+ * index is reused, because rows stay here for seconds and the garbage collector would promote them.
  *
  * <pre>
  * record = key length (4 bytes) | value length, or -1 if deleted (4 bytes) | inserted (1 byte) | table index (1 byte) |
@@ -26,8 +26,8 @@ final class WriteBuffer {
     private static final int KEY_OFFSET = TABLE_OFFSET + 1;
     private static final int INDEX_BYTES_PER_ROW = 3 * Long.BYTES;
     private static final int BLOCK_BITS = 14;
-    private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
-    private static final int MAX_IDLE_BLOCK_COUNT = 320;
+    static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+    private static final int MIN_SLOT_COUNT = 64;
     private static final int PREFIX_HASH_BITS = 15;
     private static final long HASH_MASK = -1L << Integer.SIZE;
     private static final int DIGIT_BYTES = 4;
@@ -36,10 +36,13 @@ final class WriteBuffer {
 
     /** A position is a block number, from 1, and an offset. A larger record has a block of its own. */
     private final List<ByteBuffer> blocks = new ArrayList<>();
+
+    private final List<ByteBuffer> pooledBlocks = new ArrayList<>();
+
     /** Has the bit {@link #hashPrefix} of every key. */
     private final BitSet prefixes = new BitSet();
     /** A hash table with linear probing. A slot holds a hash in its high half and a position in its low half, or 0. */
-    private long[] slots = new long[64];
+    private long[] slots = new long[MIN_SLOT_COUNT];
 
     private int rowCount;
     private long sizeBytes;
@@ -50,15 +53,19 @@ final class WriteBuffer {
         this.blockPool = blockPool;
     }
 
-    /** A block outlives the young generation, so without a pool every written byte would be promoted. */
-    static BufferPool createBlockPool() {
-        return new BufferPool(MAX_IDLE_BLOCK_COUNT, () -> ByteBuffer.allocate(BLOCK_BYTES));
-    }
-
-    /** Returns the blocks to the pool. The buffer must not be used afterwards. */
-    void releaseBlocks() {
-        blocks.stream().filter(block -> block.capacity() == BLOCK_BYTES).forEach(blockPool::releaseBuffer);
+    /** Removes all rows, and returns the blocks to the pool. It keeps the index unless that was mostly empty. */
+    void clearRows() {
+        pooledBlocks.forEach(blockPool::releaseBuffer);
+        pooledBlocks.clear();
         blocks.clear();
+        prefixes.clear();
+        if (slots.length > Math.max(MIN_SLOT_COUNT, 16 * rowCount)) {
+            slots = new long[Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(rowCount))];
+        } else if (rowCount > 0) {
+            Arrays.fill(slots, 0);
+        }
+        rowCount = 0;
+        sizeBytes = 0;
     }
 
     long getSizeBytes() {
@@ -102,20 +109,20 @@ final class WriteBuffer {
 
     /** Returns the mutations in table and key order, without the rows that were inserted and then deleted. */
     WriteBatch createSortedBatch(List<Table> tables) {
-        int[] positions = Arrays.stream(slots)
-                .filter(slot -> slot != 0)
-                .mapToInt(slot -> (int) slot)
-                .toArray();
+        int[] positions = new int[rowCount];
+        for (int slotIndex = 0, rowIndex = 0; rowIndex < rowCount; slotIndex++) {
+            if (slots[slotIndex] != 0) {
+                positions[rowIndex++] = (int) slots[slotIndex];
+            }
+        }
         long[] entries = new long[positions.length];
         Arrays.setAll(entries, index -> index);
         sortEntries(positions, entries, 0, entries.length, 0);
         WriteBatch batch = new WriteBatch();
         for (long entry : entries) {
             int position = positions[getRowIndex(entry)];
-            byte[] block = getBlock(position).array();
-            int offset = getOffset(position);
-            Table table = tables.get(block[offset + TABLE_OFFSET]);
-            byte[] key = Arrays.copyOfRange(block, offset + KEY_OFFSET, offset + KEY_OFFSET + readInt(position, 0));
+            Table table = tables.get(readTableIndex(position));
+            byte[] key = copyKey(position);
             byte[] value = copyValue(position);
             if (!RowCache.isAbsent(value) && isInserted(position)) {
                 batch.insert(table, key, value);
@@ -148,12 +155,12 @@ final class WriteBuffer {
 
     /** Returns the zero-padded bytes at {@code depth} and their count, so that a key sorts before its extensions. */
     private long readDigit(int position, int depth) {
-        byte[] block = getBlock(position).array();
+        ByteBuffer block = getBlock(position);
         int start = getOffset(position) + TABLE_OFFSET + depth;
         int byteCount = Math.min(DIGIT_BYTES, 1 + readInt(position, 0) - depth);
         long digit = 0;
         for (int index = 0; index < DIGIT_BYTES; index++) {
-            digit = (digit << Byte.SIZE) | (index < byteCount ? block[start + index] & 0xFF : 0);
+            digit = (digit << Byte.SIZE) | (index < byteCount ? block.get(start + index) & 0xFF : 0);
         }
         return (digit << 3) | byteCount;
     }
@@ -170,10 +177,7 @@ final class WriteBuffer {
     }
 
     private boolean matchesKey(int position, int tableIndex, byte[] key) {
-        byte[] block = getBlock(position).array();
-        int keyStart = getOffset(position) + KEY_OFFSET;
-        return block[getOffset(position) + TABLE_OFFSET] == tableIndex
-                && Arrays.equals(block, keyStart, keyStart + readInt(position, 0), key, 0, key.length);
+        return readTableIndex(position) == tableIndex && Arrays.equals(copyKey(position), key);
     }
 
     private void growSlots() {
@@ -193,7 +197,11 @@ final class WriteBuffer {
     private int appendRecord(int tableIndex, byte[] key, int valueLength, boolean inserted) {
         int recordBytes = KEY_OFFSET + key.length + valueLength;
         if (blocks.isEmpty() || blocks.getLast().remaining() < recordBytes) {
-            blocks.add(recordBytes > BLOCK_BYTES ? ByteBuffer.allocate(recordBytes) : blockPool.acquireBuffer());
+            ByteBuffer pooledBlock = recordBytes > BLOCK_BYTES ? null : blockPool.tryAcquireBuffer();
+            if (pooledBlock != null) {
+                pooledBlocks.add(pooledBlock);
+            }
+            blocks.add(pooledBlock != null ? pooledBlock : ByteBuffer.allocate(Math.max(recordBytes, BLOCK_BYTES)));
         }
         ByteBuffer block = blocks.getLast();
         int offset = block.position();
@@ -210,12 +218,23 @@ final class WriteBuffer {
         return (blocks.size() << BLOCK_BITS) | offset;
     }
 
+    private byte[] copyKey(int position) {
+        return copyBytes(position, KEY_OFFSET, readInt(position, 0));
+    }
+
     private byte[] copyValue(int position) {
         int length = readInt(position, VALUE_LENGTH_OFFSET);
-        int start = getOffset(position) + KEY_OFFSET + readInt(position, 0);
-        return length < 0
-                ? RowCache.ABSENT
-                : Arrays.copyOfRange(getBlock(position).array(), start, start + length);
+        return length < 0 ? RowCache.ABSENT : copyBytes(position, KEY_OFFSET + readInt(position, 0), length);
+    }
+
+    private byte[] copyBytes(int position, int fieldOffset, int length) {
+        byte[] bytes = new byte[length];
+        getBlock(position).get(getOffset(position) + fieldOffset, bytes);
+        return bytes;
+    }
+
+    private int readTableIndex(int position) {
+        return getBlock(position).get(getOffset(position) + TABLE_OFFSET);
     }
 
     private boolean isInserted(int position) {

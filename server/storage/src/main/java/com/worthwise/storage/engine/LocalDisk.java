@@ -17,6 +17,7 @@ public final class LocalDisk extends StorageEngine {
     private static final double ROCKSDB_SHARE = 0.33;
     private static final double MAX_ROCKSDB_SHARE = 0.75;
 
+    private static final int WRITE_BACK_DIVISOR = 20;
     private static final int CACHE_LINE_BYTES = 64;
     private static final long WRITE_BACK_BYTES = 4 << 20;
     private static final long MIN_BLOB_FILE_BYTES = 4 << 20;
@@ -28,24 +29,24 @@ public final class LocalDisk extends StorageEngine {
 
     private final LocalVolume volume;
 
-    /** All databases share {@code memoryBytes} for the row caches, the memtables and the block cache. */
+    /** All databases share {@code memoryBytes} for the row caches, the write buffers, the memtables and the block cache. */
     public LocalDisk(Path root, long memoryBytes) {
         this(root, memoryBytes, false);
     }
 
     /** {@code compressesAllRows} is the setting {@code storage.compress_all_rows}. */
     public LocalDisk(Path root, long memoryBytes, boolean compressesAllRows) {
-        this(new LocalVolume(root), memoryBytes, computeRowCacheBytes(memoryBytes), compressesAllRows);
+        this(new LocalVolume(root), memoryBytes, computeRocksBytes(memoryBytes), compressesAllRows);
     }
 
-    private LocalDisk(LocalVolume volume, long memoryBytes, long rowCacheBytes, boolean compressesAllRows) {
+    private LocalDisk(LocalVolume volume, long memoryBytes, long rocksBytes, boolean compressesAllRows) {
         super(
                 volume,
-                new RocksRowStore(volume, ThreadTaskRunner.INSTANCE, memoryBytes - rowCacheBytes, compressesAllRows),
+                new RocksRowStore(volume, ThreadTaskRunner.INSTANCE, rocksBytes, compressesAllRows),
                 ThreadTaskRunner.INSTANCE,
                 new RowMemory(
-                        rowCacheBytes,
-                        new BufferBudget(memoryBytes / 16, ThreadTaskRunner.INSTANCE),
+                        memoryBytes - rocksBytes - memoryBytes / WRITE_BACK_DIVISOR * 5 / 4,
+                        new BufferBudget(memoryBytes / WRITE_BACK_DIVISOR, ThreadTaskRunner.INSTANCE),
                         size -> Arena.global().allocate(size, CACHE_LINE_BYTES).asByteBuffer()),
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
@@ -63,9 +64,7 @@ public final class LocalDisk extends StorageEngine {
         return volume.measureUsedBytes();
     }
 
-    /** Returns the size of the caches of rows, blob references and derived values together. */
-    private static long computeRowCacheBytes(long memoryBytes) {
-        return memoryBytes
-                - (long) Math.min(MAX_ROCKSDB_SHARE * memoryBytes, ROCKSDB_FIXED_BYTES + ROCKSDB_SHARE * memoryBytes);
+    private static long computeRocksBytes(long memoryBytes) {
+        return (long) Math.min(MAX_ROCKSDB_SHARE * memoryBytes, ROCKSDB_FIXED_BYTES + ROCKSDB_SHARE * memoryBytes);
     }
 }

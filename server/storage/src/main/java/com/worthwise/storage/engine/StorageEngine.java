@@ -63,7 +63,7 @@ public class StorageEngine implements Disk {
         this.tasks = tasks;
         this.rowMemory = rowMemory;
         this.writeBackBytes = writeBackBytes;
-        blobContext = new BlobContext(volume, tasks, minBlobFileBytes, maxCachedBlobBytes);
+        blobContext = new BlobContext(volume, tasks, minBlobFileBytes, maxCachedBlobBytes, rowMemory.getBlobTailPool());
     }
 
     /**

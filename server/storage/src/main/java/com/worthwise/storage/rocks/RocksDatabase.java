@@ -9,10 +9,7 @@ import com.worthwise.storage.BufferBudget;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.file.Volume;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +56,6 @@ final class RocksDatabase implements Database {
     private final RocksReader reader;
     private final RocksEraser eraser;
     private final WriteStallLimits stallLimits = new WriteStallLimits();
-    private final Map<String, Integer> familyIds = new HashMap<>();
     private final BufferBudget.Buffer memtables;
     /** Guards the two totals. */
     private final Object sizeLock = new Object();
@@ -84,10 +80,6 @@ final class RocksDatabase implements Database {
         this.handle = handle;
         reader = new RocksReader(handle, resources.readOptions, null);
         eraser = new RocksEraser(this, handle, tables, volume, path);
-        for (Table table : tables) {
-            familyIds.put(table.name(), handle.getFamily(table).getID());
-        }
-        familyIds.put(FORMAT_TABLE.name(), handle.getFamily(FORMAT_TABLE).getID());
         memtables = resources.memtableBudget.addBuffer(this::flush);
     }
 
@@ -112,17 +104,16 @@ final class RocksDatabase implements Database {
             updateStallLimits();
         }
         waitForMemtableBudget();
-        byte[] encodedBatch =
-                RocksBatchEncoder.encodeBatch(batch, table -> Objects.requireNonNull(familyIds.get(table.name())));
+        long sizeBytes = batch.getSizeBytes()
+                + (long) MEMTABLE_ROW_OVERHEAD_BYTES * batch.getMutations().size();
         handle.runGuarded(database -> {
-            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(encodedBatch)) {
+            try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch(Math.toIntExact(sizeBytes))) {
+                for (WriteBatch.Mutation mutation : batch.getMutations()) {
+                    addMutation(nativeBatch, mutation);
+                }
                 database.write(resources.writeOptions, nativeBatch);
             }
-            updateSize(
-                    encodedBatch.length
-                            + (long) MEMTABLE_ROW_OVERHEAD_BYTES
-                                    * batch.getMutations().size(),
-                    0);
+            updateSize(sizeBytes, 0);
         });
         resources.memtableBudget.releaseLargestIfDue();
     }
@@ -131,6 +122,16 @@ final class RocksDatabase implements Database {
     public boolean hasUnfinishedFlush() {
         return handle.callGuarded(
                 database -> database.getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0);
+    }
+
+    private void addMutation(org.rocksdb.WriteBatch nativeBatch, WriteBatch.Mutation mutation) throws RocksDBException {
+        switch (mutation) {
+            case WriteBatch.Put put -> nativeBatch.put(handle.getFamily(put.table()), put.key(), put.value());
+            case WriteBatch.Delete delete -> nativeBatch.delete(handle.getFamily(delete.table()), delete.key());
+            case WriteBatch.DeleteRange range ->
+                nativeBatch.deleteRange(
+                        handle.getFamily(range.table()), range.startKey(), getUpperBound(range.endKey()));
+        }
     }
 
     private void updateStallLimits() {

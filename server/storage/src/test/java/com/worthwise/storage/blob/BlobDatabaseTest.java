@@ -3,6 +3,8 @@ package com.worthwise.storage.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.DiskException;
@@ -71,6 +73,7 @@ class BlobDatabaseTest {
     private final List<Table> tables = new ArrayList<>(List.of(STEPS, PAGES));
     private final AtomicInteger syncCount = new AtomicInteger();
     private final MeterRegistry meters = new SimpleMeterRegistry();
+    private final BufferPool tailBuffers = new BufferPool(2, () -> ByteBuffer.allocateDirect(FILE_BYTES / 2));
 
     /** Collections flush at any time, so each batch stores its step, which tells what a reopened database must hold. */
     @ParameterizedTest
@@ -97,6 +100,7 @@ class BlobDatabaseTest {
                 assertPages(snapshot, earlierModel);
             }
             assertPages(database, models.getLast());
+            assertScratchReads(database, random, models.getLast());
 
             database.close();
             path = random.nextInt(4) == 0 ? "copy-" + round : path;
@@ -109,6 +113,19 @@ class BlobDatabaseTest {
             assertPages(database, models.getLast());
         }
         database.close();
+    }
+
+    @Test
+    void closeReleasesTheTail() {
+        tables.add(ARCHIVE);
+        for (int round = 0; round < 3; round++) {
+            try (Database database = openDatabase("db")) {
+                putPage(database, encodeInt(0), new byte[1]);
+            }
+        }
+
+        assertThat(tailBuffers.tryAcquireBuffer()).isNotNull();
+        assertThat(tailBuffers.tryAcquireBuffer()).isNotNull();
     }
 
     @Test
@@ -305,7 +322,7 @@ class BlobDatabaseTest {
         LocalVolume volume = new LocalVolume(root);
         volume.getStatistics().registerMeters(meters);
         return BlobDatabase.openDatabase(
-                new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES), path, tables, flushHook -> {
+                new BlobContext(volume, tasks, FILE_BYTES, 8 * FILE_BYTES, tailBuffers), path, tables, flushHook -> {
                     Database rows = new RocksRowStore(volume, executor, 16 << 20).openRows(path, tables, () -> {
                         flushHook.run();
                         syncCount.incrementAndGet();
@@ -380,6 +397,24 @@ class BlobDatabaseTest {
             }
         }
         assertThat(keys).containsExactlyElementsOf(model.keySet());
+    }
+
+    /** Several reads share a buffer that is too small for them, and no result is overwritten by a later one. */
+    private static void assertScratchReads(
+            DatabaseReader reader, SplittableRandom random, NavigableMap<Integer, byte[]> model) {
+        byte[] scratchBytes = createValue(random, random.nextInt(30_000));
+        ByteBuffer scratch = ByteBuffer.wrap(scratchBytes);
+        List<ByteString> values = new ArrayList<>();
+        List<ByteString> expectedValues = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            List<byte[]> keys = new ArrayList<>();
+            random.ints(12, 0, KEY_COUNT).forEach(key -> {
+                keys.add(encodeInt(key));
+                expectedValues.add(model.containsKey(key) ? ByteString.copyFrom(model.get(key)) : null);
+            });
+            values.addAll(reader.readValues(PAGES, keys, scratch));
+        }
+        assertThat(values).isEqualTo(expectedValues);
     }
 
     private static void putPage(Database database, byte[] key, byte[] value) {

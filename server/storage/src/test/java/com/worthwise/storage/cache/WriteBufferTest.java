@@ -2,8 +2,10 @@ package com.worthwise.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ class WriteBufferTest {
     @Test
     void sortsLatestRowsByTableAndUnsignedKey() {
         SplittableRandom random = new SplittableRandom(1);
-        WriteBuffer buffer = new WriteBuffer(WriteBuffer.createBlockPool());
+        WriteBuffer buffer = new WriteBuffer(createBlockPool());
         Map<String, byte[]> model = new TreeMap<>();
         for (int step = 0; step < 20_000; step++) {
             byte[] key = new byte[random.nextInt(14)];
@@ -47,7 +49,7 @@ class WriteBufferTest {
     void omitsDeletionOnlyOfRowThatWasAbsentBeforeTheBuffer() {
         RowKey newKey = new RowKey(new byte[] {1});
         RowKey storedKey = new RowKey(new byte[] {2});
-        WriteBuffer buffer = new WriteBuffer(WriteBuffer.createBlockPool());
+        WriteBuffer buffer = new WriteBuffer(createBlockPool());
         buffer.putRow(0, storedKey, RowCache.ABSENT, false);
         for (RowKey key : List.of(newKey, storedKey)) {
             buffer.putRow(0, key, new byte[1], true);
@@ -60,6 +62,11 @@ class WriteBufferTest {
                 .isInstanceOfSatisfying(
                         WriteBatch.Delete.class,
                         delete -> assertThat(delete.key()).isEqualTo(storedKey.bytes));
+    }
+
+    /** It runs out, so that a buffer has both kinds of block. */
+    private static BufferPool createBlockPool() {
+        return new BufferPool(8, () -> ByteBuffer.allocateDirect(WriteBuffer.BLOCK_BYTES));
     }
 
     private static String formatKey(Table table, byte[] key) {

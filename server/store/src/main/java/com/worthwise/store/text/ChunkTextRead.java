@@ -8,7 +8,9 @@ import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.protocol.text.PageText;
 import com.worthwise.protocol.text.TextDeltas;
+import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.DatabaseReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,7 +33,17 @@ final class ChunkTextRead {
     /** Bounds the rows in memory at a time. */
     private static final int MAX_SLICE_CHUNK_COUNT = 96;
 
+    /** It holds the rows of most slices. Those of a search of 10 hits take about 25 KB. */
+    private static final int SCRATCH_BYTES = 128 << 10;
+
+    private static final BufferPool SCRATCH_BUFFERS =
+            new BufferPool(Runtime.getRuntime().availableProcessors() * 2L, () -> ByteBuffer.allocate(SCRATCH_BYTES));
+
     private final DatabaseReader database;
+
+    /** The stored rows of the current attempt are in it, and every text is a copy. */
+    private final ByteBuffer scratch;
+
     private final List<ChunkReference> chunks;
     private final byte[][] texts;
     private final List<BaseRange> baseRanges = new ArrayList<>();
@@ -63,7 +75,8 @@ final class ChunkTextRead {
 
     private record DeltaLookup(Base base, List<Integer> requestIndexes) {}
 
-    private ChunkTextRead(DatabaseReader database, List<ChunkReference> chunks) {
+    private ChunkTextRead(DatabaseReader database, List<ChunkReference> chunks, ByteBuffer scratch) {
+        this.scratch = scratch;
         this.database = database;
         this.chunks = chunks;
         texts = new byte[chunks.size()][];
@@ -72,7 +85,15 @@ final class ChunkTextRead {
 
     /** Returns the text of each chunk, or an empty array for one that is absent. */
     static byte[][] readChunks(DatabaseReader database, List<ChunkReference> chunks) {
-        ChunkTextRead read = new ChunkTextRead(database, chunks);
+        ByteBuffer scratch = SCRATCH_BUFFERS.tryAcquireBuffer();
+        try {
+            return new ChunkTextRead(database, chunks, scratch == null ? ByteBuffer.allocate(0) : scratch).readSlices();
+        } finally {
+            SCRATCH_BUFFERS.releaseBuffer(scratch);
+        }
+    }
+
+    private byte[][] readSlices() {
         for (int start = 0; start < chunks.size(); start += MAX_SLICE_CHUNK_COUNT) {
             Map<ByteString, Document> documentsByKey = new LinkedHashMap<>();
             for (int index = start; index < Math.min(chunks.size(), start + MAX_SLICE_CHUNK_COUNT); index++) {
@@ -83,12 +104,13 @@ final class ChunkTextRead {
             }
             List<Document> documents = new ArrayList<>(documentsByKey.values());
             while (!documents.isEmpty()) {
-                read.readDeltas(read.readBases(documents));
-                read.readBaseRanges();
+                scratch.clear();
+                readDeltas(readBases(documents));
+                readBaseRanges();
                 documents.removeIf(document -> !document.inconclusive);
             }
         }
-        return read.texts;
+        return texts;
     }
 
     private List<DeltaLookup> readBases(List<Document> documents) {
@@ -193,9 +215,9 @@ final class ChunkTextRead {
         }
         List<byte[]> keys = new ArrayList<>(items.size());
         items.forEach(item -> keys.add(getKey.apply(item)));
-        List<byte @Nullable []> rows = database.getValues(TextStore.TEXTS, keys);
+        List<@Nullable ByteString> rows = database.readValues(TextStore.TEXTS, keys, scratch);
         for (int index = 0; index < items.size(); index++) {
-            byte[] row = rows.get(index);
+            ByteString row = rows.get(index);
             if (row != null) {
                 visitor.accept(items.get(index), TextRow.parseRow(row));
             }

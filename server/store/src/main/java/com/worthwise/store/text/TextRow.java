@@ -30,12 +30,15 @@ record TextRow(long baseVersion, int blockCount, ChunkList chunks, ByteString co
     static final ChunkList NO_CHUNKS = new ChunkList(ByteString.EMPTY);
 
     static TextRow parseRow(byte[] row) {
-        ByteBuffer header = ByteBuffer.wrap(row);
+        return parseRow(UnsafeByteOperations.unsafeWrap(row));
+    }
+
+    static TextRow parseRow(ByteString bytes) {
+        ByteBuffer header = bytes.asReadOnlyByteBuffer().slice();
         long baseVersion = header.getLong();
         int blockCount = header.getInt(Long.BYTES) < 0 ? -header.getInt() : 0;
         int chunkListBytes = header.getInt();
         int contentStart = header.position() + chunkListBytes;
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(row);
         return new TextRow(
                 baseVersion,
                 blockCount,
