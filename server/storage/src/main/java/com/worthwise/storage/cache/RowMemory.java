@@ -24,12 +24,12 @@ public final class RowMemory {
     private final BufferPool blobTailPool;
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Rows get 70% of {@code cacheBytes}, blob references 25%, and derived values 5%. The pooled write buffers
+    /** Rows get 56% of {@code cacheBytes}, blob references 40%, and derived values 4%. The pooled write buffers
      * add 5/4 of {@code writeBackBudget}. */
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
-        rows = new RowCache(cacheBytes * 7 / 10, MIN_MEAN_ROW_BYTES, slabAllocator);
-        derivedValues = new RowCache(cacheBytes / 20, MIN_MEAN_VALUE_BYTES, slabAllocator);
-        references = new ReferenceCache(cacheBytes / 4, slabAllocator);
+        rows = new RowCache(cacheBytes * 56 / 100, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(cacheBytes * 4 / 100, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        references = new ReferenceCache(cacheBytes * 40 / 100, slabAllocator);
         this.writeBackBudget = writeBackBudget;
         long writeBackBytes = writeBackBudget.getMaxBytes();
         blockPool = new BufferPool(

@@ -3,7 +3,6 @@ package com.worthwise.store.metadata;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
 import com.worthwise.protocol.DocumentMatcher;
 import com.worthwise.protocol.HeapSizes;
@@ -114,15 +113,11 @@ final class MetadataStore implements Store {
 
     private DocumentMetadata selectFields(byte[] storedRow, DocumentMatcher matcher) {
         recordRowSize(storedRow);
-        MetadataRow row = decodeRow(storedRow, matcher);
-        DocumentHeader header = row.getHeader();
-        DocumentMetadata.Builder metadata = DocumentMetadata.newBuilder().setVersion(row.getVersion());
-        if (matcher.matchesDocument(row.getReadersList(), header.getAttributesList())) {
-            metadata.setChunkList(header.getChunkList())
-                    .setTitleAndAttributes(
-                            header.toBuilder().clearChunkList().build().toByteString());
+        try {
+            return decodeRow(storedRow, matcher);
+        } catch (IOException e) {
+            throw new DiskException(DiskException.Kind.CORRUPT, "a metadata row cannot be parsed", e);
         }
-        return metadata.build();
     }
 
     private void recordRowSize(byte[] row) {
@@ -147,31 +142,49 @@ final class MetadataStore implements Store {
         return row;
     }
 
-    /** Keeps only the first reader that {@code matcher} accepts, and skips the later ones, which can take a megabyte. */
-    private static MetadataRow decodeRow(byte[] row, DocumentMatcher matcher) {
+    /** Skips the readers after the first that {@code matcher} accepts, which can take a megabyte. The result shares no bytes with {@code row}. */
+    private static DocumentMetadata decodeRow(byte[] row, DocumentMatcher matcher) throws IOException {
         CodedInputStream input =
                 CodedInputStream.newInstance(row, DocumentRows.PREFIX_BYTES, row.length - DocumentRows.PREFIX_BYTES);
-        MetadataRow.Builder decoded = MetadataRow.newBuilder();
-        try {
-            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-                int fieldNumber = WireFormat.getTagFieldNumber(tag);
-                if (fieldNumber == MetadataRow.VERSION_FIELD_NUMBER) {
-                    decoded.setVersion(input.readUInt64());
-                } else if (fieldNumber == MetadataRow.HEADER_FIELD_NUMBER) {
-                    decoded.setHeader(
-                            input.readMessage(DocumentHeader.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-                } else if (fieldNumber == MetadataRow.READERS_FIELD_NUMBER && decoded.getReadersCount() == 0) {
-                    String reader = input.readStringRequireUtf8();
-                    if (matcher.matchesReaders(List.of(reader))) {
-                        decoded.addReaders(reader);
-                    }
-                } else {
-                    input.skipField(tag);
+        DocumentMetadata.Builder metadata = DocumentMetadata.newBuilder();
+        boolean readable = false;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            int fieldNumber = WireFormat.getTagFieldNumber(tag);
+            if (fieldNumber == MetadataRow.VERSION_FIELD_NUMBER) {
+                metadata.setVersion(input.readUInt64());
+            } else if (fieldNumber == MetadataRow.HEADER_FIELD_NUMBER) {
+                int rowLimit = input.pushLimit(input.readRawVarint32());
+                splitHeader(row, input, metadata);
+                input.popLimit(rowLimit);
+            } else if (fieldNumber == MetadataRow.READERS_FIELD_NUMBER && !readable) {
+                readable = matcher.isPrincipal(input.readStringRequireUtf8());
+            } else {
+                input.skipField(tag);
+            }
+        }
+        boolean matches = readable
+                && (!matcher.hasConditions()
+                        || matcher.matchesAttributes(DocumentHeader.parseFrom(metadata.getTitleAndAttributes())
+                                .getAttributesList()));
+        return (matches ? metadata : metadata.clearTitleAndAttributes().clearChunkList()).build();
+    }
+
+    /** Copies the chunk list and the other fields of the header that {@code input} is limited to, without parsing those. */
+    private static void splitHeader(byte[] row, CodedInputStream input, DocumentMetadata.Builder metadata)
+            throws IOException {
+        int startOffset = DocumentRows.PREFIX_BYTES + input.getTotalBytesRead();
+        int endOffset = startOffset;
+        // Fields are serialized in the order of their numbers, so the chunk list follows the title and the attributes.
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (WireFormat.getTagFieldNumber(tag) == DocumentHeader.CHUNK_LIST_FIELD_NUMBER) {
+                metadata.setChunkList(input.readBytes());
+            } else {
+                input.skipField(tag);
+                if (WireFormat.getTagFieldNumber(tag) < DocumentHeader.CHUNK_LIST_FIELD_NUMBER) {
+                    endOffset = DocumentRows.PREFIX_BYTES + input.getTotalBytesRead();
                 }
             }
-            return decoded.build();
-        } catch (IOException e) {
-            throw new DiskException(DiskException.Kind.CORRUPT, "a metadata row cannot be parsed", e);
         }
+        metadata.setTitleAndAttributes(ByteString.copyFrom(row, startOffset, endOffset - startOffset));
     }
 }
