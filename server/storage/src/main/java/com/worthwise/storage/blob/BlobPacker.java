@@ -6,10 +6,7 @@ import com.worthwise.runtime.disk.DiskSpace;
 import com.worthwise.runtime.disk.FileRead;
 import com.worthwise.storage.file.Volume;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Replaces adjacent blob files by one that holds only their live values. For use by one thread at a time. */
 final class BlobPacker {
@@ -62,18 +59,9 @@ final class BlobPacker {
     }
 
     private static BlobExtents createExtents(List<LiveBlobs> sources) {
-        LongStream.Builder addresses = LongStream.builder();
-        IntStream.Builder lengths = IntStream.builder().add(0);
-        for (LiveBlobs source : sources) {
-            source.visitRanges((address, length) -> {
-                addresses.accept(address);
-                lengths.accept(length);
-            });
-        }
-        int[] offsets = lengths.build().toArray();
-        Arrays.setAll(offsets, index -> index == 0 ? 0 : offsets[index - 1] + offsets[index]);
-        return new BlobExtents(
-                sources.getLast().file.getLastSourceAddress(), addresses.build().toArray(), offsets);
+        BlobExtents.Builder extents = new BlobExtents.Builder();
+        sources.forEach(source -> source.visitRanges(extents));
+        return extents.build(sources.getLast().file.getLastSourceAddress());
     }
 
     /** The checksums stay in the rows, so a value that is damaged before or during the copy is still detected. */
