@@ -39,7 +39,13 @@ final class RocksResources {
     private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
     private static final long RATE_LIMITER_REFILL_MICROS = 4000;
     private static final long MAX_MEMTABLE_BYTES = 64 * MIB;
-    private static final int CACHE_SHARD_BITS = 4;
+    private static final int MAX_CACHE_SHARD_COUNT = 16;
+
+    /**
+     * The charges for memtables fall on random shards. In a small one they can leave no room for an index block of up to 1 MiB,
+     * which each get would then read from its file again.
+     */
+    private static final long MIN_CACHE_SHARD_BYTES = 40 * MIB;
     /** Blocks that are read only once cannot evict this part. */
     private static final double PROTECTED_CACHE_SHARE = 0.35;
 
@@ -71,7 +77,9 @@ final class RocksResources {
 
     RocksResources(long memoryBytes, boolean compressesAllRows, Executor executor, DiskSpace space) {
         compactionLimit = new CompactionLimit(space);
-        cache = new LRUCache(memoryBytes, CACHE_SHARD_BITS, false, PROTECTED_CACHE_SHARE);
+        int shardCount =
+                Integer.highestOneBit(Math.clamp(memoryBytes / MIN_CACHE_SHARD_BYTES, 1, MAX_CACHE_SHARD_COUNT));
+        cache = new LRUCache(memoryBytes, Integer.numberOfTrailingZeros(shardCount), false, PROTECTED_CACHE_SHARE);
         memtableBudget = new BufferBudget(memoryBytes * 60 / 100, executor);
         space.addUnflushedByteCounter(memtableBudget::getTotalBytes);
         int threadCount =
