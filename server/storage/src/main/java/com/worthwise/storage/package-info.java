@@ -16,10 +16,11 @@
  * <p>All databases of a node share the engine's part of {@code storage.memory}:
  *
  * <ul>
- *   <li>75% is RocksDB's cache of data, index and filter blocks. Its memtables take up to 60% of that.
- *   <li>12.5% holds the text store's blob references, which a replica loads when it opens, while there is room.
- *   <li>7.5% is the row cache, and 5% the chunk cache of the text store.
- *   <li>The write-back buffers take another 1/16, on the heap.
+ *   <li>24 MiB and a third, but at most 75%, is RocksDB's cache of data, index and filter blocks. Its memtables take up to
+ *       60% of that.
+ *   <li>5% is the write-back buffers, and 1.25% the last values of blob files.
+ *   <li>Of the rest, 56% is the row cache, and 4% the chunk cache of the text store. 40% holds the text store's blob
+ *       references, which a replica loads when it opens, while there is room.
  * </ul>
  *
  * <p>At 80% of their budget, the largest write-back buffer is drained and the largest memtables are flushed

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the values of references concurrently, with one request for those that are near each other in a file. */
 final class BlobBatchRead {
     /** Transferring this much costs less than another request. */
-    private static final int MAX_GAP_BYTES = 24 << 10;
+    private static final int MAX_GAP_BYTES = 6 << 10;
 
     private static final int MAX_MERGED_BYTES = 64 << 10;
 

@@ -3,7 +3,7 @@
  * {@link BlobDatabase} is the entry point.
  *
  * <p>A row holds the value's address, length and CRC-32C. The address is a position in the stream of all appended
- * bytes, so moving a value changes no row. A log replica collects up to 16 KiB in memory for one write call. Every
+ * bytes, so moving a value changes no row. A log replica collects up to 64 KiB in memory for one write call. Every
  * flush first syncs the blob files, so a durable row never refers to a lost value. A failed fsync discards that flush
  * and fails the database.
  *

@@ -6,6 +6,7 @@
  * it only if it holds a key of that workspace.
  *
  * <p>A read adds a row to the {@link RowCache}, a write only updates it, and snapshots bypass it. A full cache admits
- * one in eight of the chunks and metadata rows that it lacks, which favors the frequent ones.
+ * one in eight of the chunks and metadata rows that it lacks, which favors the frequent ones, and the log's rows: each of
+ * those that is missing costs a lone get, whereas the missing rows of a search share blocks.
  */
 package com.worthwise.storage.cache;

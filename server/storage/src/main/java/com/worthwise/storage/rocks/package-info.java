@@ -4,10 +4,10 @@
  * the log. {@link RocksResources} has the options, and what the databases of a node share.
  *
  * <ul>
- *   <li>The metadata table has aligned blocks of 16 KiB, and is compacted after 4 flushes.
- *   <li>The other tables that requests read have aligned blocks of 4 KiB, and are compacted after 12 flushes.
+ *   <li>The metadata table has aligned blocks of 16 KiB, and is compacted after 6 flushes.
+ *   <li>The other tables that requests read have aligned blocks of 4 KiB, and are compacted after 18 flushes.
  *   <li>Blob references, queues and tables that are seldom read have blocks of 8 KiB, with Zstandard in the last level,
- *       and are compacted after 8 to 16 flushes. {@code storage.compress_all_rows} gives every table such blocks.
+ *       and are compacted after 12 to 20 flushes. {@code storage.compress_all_rows} gives every table such blocks.
  * </ul>
  *
  * <p>A node of about 1 GiB or less compacts every table after 4 flushes. The flushes and compactions of a node share a
