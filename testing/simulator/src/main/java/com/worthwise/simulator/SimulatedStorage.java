@@ -11,7 +11,6 @@ import com.worthwise.storage.engine.StorageEngine;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The production storage engine, with sizes at which a simulation sees evictions, drains and collections. */
@@ -23,7 +22,7 @@ final class SimulatedStorage extends StorageEngine {
     /** Nearly every reader list is interned. */
     private static final int MIN_INTERNED_BYTES = 4;
 
-    private final List<byte[]> cacheSlabs;
+    private final RowMemory rowMemory;
     private final List<Database> databases = new ArrayList<>();
 
     private record NodeTaskRunner(SimulatedNode node) implements TaskRunner {
@@ -38,25 +37,27 @@ final class SimulatedStorage extends StorageEngine {
         }
     }
 
-    private SimulatedStorage(SimulatedNode node, SimulatedVolume volume, List<byte[]> cacheSlabs) {
+    private SimulatedStorage(SimulatedNode node, SimulatedVolume volume, RowMemory rowMemory) {
         super(
                 volume,
                 volume,
                 new NodeTaskRunner(node),
-                new RowMemory(
-                        CACHE_BYTES, new BufferBudget(8 * WRITE_BACK_BYTES, new NodeTaskRunner(node)), sizeBytes -> {
-                            cacheSlabs.add(new byte[sizeBytes]);
-                            return ByteBuffer.wrap(cacheSlabs.getLast());
-                        }),
+                rowMemory,
                 WRITE_BACK_BYTES,
                 MIN_BLOB_FILE_BYTES,
                 4 * CACHE_BYTES,
                 MIN_INTERNED_BYTES);
-        this.cacheSlabs = cacheSlabs;
+        this.rowMemory = rowMemory;
     }
 
     static Disk startEngine(SimulatedNode node, SimulatedVolume volume) {
-        SimulatedStorage engine = new SimulatedStorage(node, volume, new ArrayList<>());
+        SimulatedStorage engine = new SimulatedStorage(
+                node,
+                volume,
+                new RowMemory(
+                        CACHE_BYTES,
+                        new BufferBudget(8 * WRITE_BACK_BYTES, new NodeTaskRunner(node)),
+                        ByteBuffer::allocate));
         volume.getContents().cacheEviction = engine::evictRows;
         // A real process would end here. This one continues, so that its services meet the failing disk.
         if (!volume.getContents().isSyncFailing()) {
@@ -80,6 +81,6 @@ final class SimulatedStorage extends StorageEngine {
                 // The database is closed, or its process has ended.
             }
         }
-        cacheSlabs.forEach(slab -> Arrays.fill(slab, (byte) 0));
+        rowMemory.clearCaches();
     }
 }

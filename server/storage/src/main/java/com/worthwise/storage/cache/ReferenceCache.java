@@ -108,6 +108,19 @@ final class ReferenceCache implements TableCache {
         }
     }
 
+    void clearRows() {
+        for (Shard shard : shards) {
+            shard.lock.lock();
+            try {
+                for (int offset = 0; offset < shard.sets.capacity(); offset += Long.BYTES) {
+                    shard.sets.putLong(offset, 0);
+                }
+            } finally {
+                shard.lock.unlock();
+            }
+        }
+    }
+
     /** Unless it {@code evicts}, it needs a free entry, and stores no absence. It always removes an earlier value. */
     private boolean storeValue(long namespace, RowKey key, byte[] value, boolean evicts) {
         long tag = computeTag(namespace, key);

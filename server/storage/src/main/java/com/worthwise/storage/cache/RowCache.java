@@ -103,6 +103,10 @@ final class RowCache implements TableCache {
         }
     }
 
+    void clearRows() {
+        Arrays.stream(shards).forEach(RowCacheShard::clearRows);
+    }
+
     /** The hashes of one key differ between all namespaces. */
     static long computeHash(long namespace, RowKey key) {
         return key.hash + namespace * NAMESPACE_MULTIPLIER;

@@ -1,6 +1,7 @@
 package com.worthwise.storage.cache;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReentrantLock;
@@ -140,6 +141,20 @@ final class RowCacheShard {
             } else if (addsRow) {
                 tryAppendRecord(hash, key, value, 0);
             }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void clearRows() {
+        lock.lock();
+        try {
+            for (int slotOffset = 0; slotOffset < slots.capacity(); slotOffset += Integer.BYTES) {
+                slots.putInt(slotOffset, 0);
+            }
+            Arrays.fill(slabEndOffsets, 0);
+            Arrays.fill(slabLiveBytes, 0);
+            full = false;
         } finally {
             lock.unlock();
         }

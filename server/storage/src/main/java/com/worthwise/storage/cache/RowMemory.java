@@ -43,6 +43,13 @@ public final class RowMemory {
         return blobTailPool;
     }
 
+    /** Evicts everything from the caches. The simulator calls it, so that reads meet the rows that it has damaged. */
+    public void clearCaches() {
+        rows.clearRows();
+        derivedValues.clearRows();
+        references.clearRows();
+    }
+
     /** Returns the cache of the tables with small values. */
     RowCache getRowCache() {
         return rows;
