@@ -15,6 +15,7 @@ from worthwise import AsyncWorthwiseClient, WorthwiseClient
 class Request:
     line: str
     if_match: str | None
+    max_overwritten_version: str | None
     body: bytes
 
 
@@ -23,7 +24,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def handle_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.requests.append(Request(f"{self.command} {self.path}", self.headers.get("If-Match"), body))
+        bound = self.headers.get("Worthwise-Max-Overwritten-Version")
+        self.server.requests.append(Request(f"{self.command} {self.path}", self.headers.get("If-Match"), bound, body))
         reply = self.server.replies.pop(0) if self.server.replies else "disconnect"
         if reply == "drip":
             self.send_endless_body()

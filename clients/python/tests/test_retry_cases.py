@@ -37,11 +37,18 @@ def run_call(client, call):
     return ["absent" if result is None else format_result(result)]
 
 
+def format_bound(bound):
+    return "" if bound in (None, "0") else f"<={bound}"
+
+
 def format_request(request):
+    has_condition = "if_deleted_version" in request.line or b"if_deleted_version" in request.body
+    assert (request.max_overwritten_version is not None) == has_condition
     if request.line != "POST /v1/batch":
-        return " ".join(filter(None, [request.line, request.if_match]))
+        return " ".join(filter(None, [request.line, request.if_match])) + format_bound(request.max_overwritten_version)
     return " ".join(
         "@".join(str(operation[name]) for name in ("document_id", "if_deleted_version") if name in operation)
+        + format_bound(operation.get("max_overwritten_version", request.max_overwritten_version))
         for operation in json.loads(request.body)["operations"]
     )
 

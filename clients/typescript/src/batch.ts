@@ -1,15 +1,17 @@
+import { type Conditions, MAX_OVERWRITTEN_VERSION_HEADER } from "./deleted-versions.js";
 import { describeFailedResend, type Effect, type GatewayPool, isOutcomeUnknown, isRetrySafe } from "./gateways.js";
 import { encodeJson } from "./json.js";
 import type { BatchResult, Problem, WriteOperation } from "./types.js";
 
 const MAX_OPERATION_COUNT = 1000;
+const CORRECTABLE_CODES = new Set(["workspace_reopened", "document_overwritten"]);
 /** Versions only rise, so every attempt that arrives later fails the same condition. */
 const PERMANENT_CONDITION_CODES = new Set([
   "version_mismatch",
   "stale_source_version",
   "source_version_conflict",
   "workspace_deleted",
-  "workspace_reopened",
+  ...CORRECTABLE_CODES,
 ]);
 
 interface Entry {
@@ -18,7 +20,7 @@ interface Entry {
   effect: Effect;
   hasSourceVersion: boolean;
   json: string;
-  ifDeletedVersion?: number;
+  conditions?: Conditions;
   mayHaveApplied?: boolean;
   /** An attempt without a response can still change the document, at any later time. */
   mayApplyLater?: boolean;
@@ -118,9 +120,11 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
   for (let pending = batch.filter((entry) => !unsettled.refuseIfUnsafe(entry)); pending.length > 0;) {
     const body = `{"operations":[${pending.map(encodeEntry).join(",")}]}`;
     const effect = classifyBatch(pending);
+    const headers: Record<string, string> = {};
+    if (pending.some(({ conditions }) => conditions)) headers[MAX_OVERWRITTEN_VERSION_HEADER] = "0";
     const startMs = performance.now();
     const attempt = await gateways.sendOnce<{ results?: BatchResult[] } | undefined>(
-      { method: "POST", path: "/v1/batch", effect, body },
+      { method: "POST", path: "/v1/batch", effect, body, headers },
       backoff,
     );
     const failure = "problem" in attempt ? attempt : undefined;
@@ -141,8 +145,12 @@ async function sendWithRetries(gateways: GatewayPool, batch: Entry[], unsettled:
   for (const entry of batch) unsettled.addIfUnsettled(entry);
 }
 
-function encodeEntry({ json, ifDeletedVersion }: Entry): string {
-  return ifDeletedVersion === undefined ? json : `{"if_deleted_version":${ifDeletedVersion},${json.slice(1)}`;
+function encodeEntry({ json, conditions }: Entry): string {
+  if (conditions === undefined) return json;
+  const { deletedVersion, maxOverwrittenVersion: bound } = conditions;
+  // A gateway of release 0.2.0 refuses this field, so the header carries its initial value.
+  const boundField = bound === 0 ? "" : `"max_overwritten_version":${bound},`;
+  return `{"if_deleted_version":${deletedVersion},${boundField}${json.slice(1)}`;
 }
 
 /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
@@ -151,22 +159,22 @@ function addDeletionConditions({ deletedVersions }: GatewayPool, batch: Entry[])
   const workspaceIds = new Set(resendable.map(({ workspaceId }) => workspaceId));
   for (const entry of batch) {
     const { workspaceId } = entry;
-    if (workspaceIds.has(workspaceId)) entry.ifDeletedVersion = deletedVersions.getVersion(workspaceId);
+    if (workspaceIds.has(workspaceId)) entry.conditions = deletedVersions.getConditions(workspaceId);
   }
 }
 
 /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
 function correctDeletionConditions({ deletedVersions }: GatewayPool, entries: Entry[]): boolean {
-  const correctedVersions = new Map<string, number>();
+  const correctedVersions = new Map<string, Conditions>();
   for (const entry of entries) {
-    const { workspaceId, result, ifDeletedVersion: sentVersion } = entry;
-    if (sentVersion === undefined || result === undefined || "version" in result) continue;
-    const version = deletedVersions.correctVersion(workspaceId, sentVersion, result);
-    if (version !== sentVersion) correctedVersions.set(workspaceId, version);
+    const { workspaceId, result, conditions: sent } = entry;
+    if (sent === undefined || result === undefined || "version" in result) continue;
+    const corrected = deletedVersions.correctConditions(workspaceId, sent, result);
+    if (corrected !== sent) correctedVersions.set(workspaceId, corrected);
   }
   for (const entry of entries) {
-    const version = correctedVersions.get(entry.workspaceId);
-    if (version !== undefined && !entry.mayHaveApplied) entry.ifDeletedVersion = version;
+    const corrected = correctedVersions.get(entry.workspaceId);
+    if (corrected !== undefined && !entry.mayHaveApplied) entry.conditions = corrected;
   }
   return correctedVersions.size > 0;
 }
@@ -216,7 +224,7 @@ function recordResult(entry: Entry, result: BatchResult): void {
 function isResendable(entry: Entry, problem: Problem, followsResend: boolean): boolean {
   return (
     isRetrySafe(problem, entry.effect) ||
-    (!entry.mayHaveApplied && problem.code === "workspace_reopened") ||
+    (entry.conditions !== undefined && !entry.mayHaveApplied && CORRECTABLE_CODES.has(problem.code)) ||
     (followsResend && problem.status === 404)
   );
 }

@@ -1,5 +1,6 @@
 import { AdminClient } from "./admin.js";
 import { classifyWrite, writeOperations } from "./batch.js";
+import { MAX_OVERWRITTEN_VERSION_HEADER } from "./deleted-versions.js";
 import { type ClientOptions, encodeId, GatewayPool, WorthwiseError } from "./gateways.js";
 import { encodeJson } from "./json.js";
 import type {
@@ -141,19 +142,23 @@ export class WorthwiseClient {
     const { if_version: ifVersion, ...content } = fields;
     const body = method === "DELETE" ? undefined : encodeJson(content);
     const { deletedVersions } = this.#gateways;
-    let deletedVersion = deletedVersions.getVersion(workspaceId);
+    let conditions = deletedVersions.getConditions(workspaceId);
+    const effect = classifyWrite(fields);
     while (true) {
       let path = formatDocumentPath(workspaceId, documentId);
+      const headers: Record<string, string> = {};
       if (fields.source_version !== undefined) {
+        const { deletedVersion, maxOverwrittenVersion } = conditions;
+        headers[MAX_OVERWRITTEN_VERSION_HEADER] = String(maxOverwrittenVersion);
         path += `?${body ? "" : `source_version=${fields.source_version}&`}if_deleted_version=${deletedVersion}`;
       }
       try {
-        return await this.#gateways.sendRequest<T>({ method, path, effect: classifyWrite(fields), body, ifVersion });
+        return await this.#gateways.sendRequest<T>({ method, path, effect, body, ifVersion, headers });
       } catch (error) {
         if (!(error instanceof WorthwiseError)) throw error;
-        const sentVersion = deletedVersion;
-        deletedVersion = deletedVersions.correctVersion(workspaceId, sentVersion, error.problem);
-        if (deletedVersion === sentVersion) throw error;
+        const sent = conditions;
+        conditions = deletedVersions.correctConditions(workspaceId, sent, error.problem);
+        if (conditions === sent) throw error;
       }
     }
   }

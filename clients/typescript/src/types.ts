@@ -71,7 +71,7 @@ export interface Problem {
   deleted_version?: number;
   /** With `version_mismatch` of a document: its version, or 0 if it is absent. */
   live_version?: number;
-  /** With `version_mismatch` of a document: the latest version of its workspace. */
+  /** With `document_overwritten`, and `version_mismatch` of a document: the latest version of its workspace. */
   committed_version?: number;
   /** With status 409: the document's highest source version, if it has one. */
   stored_source_version?: number;

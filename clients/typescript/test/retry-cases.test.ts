@@ -31,8 +31,13 @@ async function runCall(client: WorthwiseClient, call: { batch?: string[]; write?
   return [formatResult(await result.catch((error: WorthwiseError) => error.problem))];
 }
 
-function formatOperation({ document_id, if_deleted_version }: Record<string, unknown>) {
-  return if_deleted_version === undefined ? document_id : `${document_id}@${if_deleted_version}`;
+function formatBound(bound: unknown) {
+  return bound === undefined || bound === "0" ? "" : `<=${bound}`;
+}
+
+function formatOperation({ document_id, if_deleted_version, max_overwritten_version }: Record<string, unknown>) {
+  if (if_deleted_version === undefined) return document_id;
+  return `${document_id}@${if_deleted_version}${formatBound(max_overwritten_version)}`;
 }
 
 for (const retryCase of SUITE.cases) {
@@ -41,12 +46,15 @@ for (const retryCase of SUITE.cases) {
     const results: string[] = [];
     for (const call of retryCase.calls) results.push(...(await runCall(client, call)));
 
+    for (const { path, bound, body } of requests) {
+      assert.equal(bound !== undefined, `${path}${body}`.includes("if_deleted_version"));
+    }
     assert.deepEqual(results, retryCase.expected_results);
     assert.deepEqual(
-      requests.map(({ method, path, ifMatch, body }) =>
+      requests.map(({ method, path, ifMatch, bound, body }) =>
         path === "/v1/batch"
           ? JSON.parse(body).operations.map(formatOperation).join(" ")
-          : [method, path, ifMatch].join(" ").trim(),
+          : [method, path, ifMatch].join(" ").trim() + formatBound(bound),
       ),
       retryCase.expected_requests,
     );

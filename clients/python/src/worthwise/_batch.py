@@ -7,7 +7,7 @@ from typing import cast
 from worthwise._backoff import Backoff
 from worthwise._batch_entries import Entry, UnsettledDocuments, classify_batch, find_problem, record_results
 from worthwise._batch_size import BatchSizeLimit
-from worthwise._deleted_versions import DeletedVersions
+from worthwise._deleted_versions import MAX_OVERWRITTEN_VERSION_HEADER, Conditions, DeletedVersions
 from worthwise._gateways import ApiRequest, Attempt, GatewayPool
 from worthwise._problems import Effect
 from worthwise.types import BatchResult, WriteOperation
@@ -40,7 +40,7 @@ class BatchWriter:
         workspace_ids = {entry.workspace_id for entry in encoded if entry.effect is not Effect.WRITE}
         for entry in encoded:
             if entry.workspace_id in workspace_ids:
-                entry.if_deleted_version = self._deleted_versions.get_version(entry.workspace_id)
+                entry.conditions = self._deleted_versions.get_conditions(entry.workspace_id)
         await self._send_with_retries(encoded, unsettled)
         return [cast(BatchResult, entry.result) for entry in batch]
 
@@ -67,9 +67,10 @@ class BatchWriter:
 
     async def _send_once(self, entries: list[Entry], backoff: Backoff) -> Attempt:
         body = b'{"operations":[%b]}' % b",".join(entry.encode_operation() for entry in entries)
+        headers = {MAX_OVERWRITTEN_VERSION_HEADER: "0"} if any(entry.conditions for entry in entries) else {}
         start_time = time.monotonic()
         attempt = await self._gateways.send_once(
-            ApiRequest("POST", "/v1/batch", classify_batch(entries), body), backoff
+            ApiRequest("POST", "/v1/batch", classify_batch(entries), body, headers=headers), backoff
         )
         if attempt.problem is None:
             self._size_limit.record_success(len(body), time.monotonic() - start_time)
@@ -80,15 +81,15 @@ class BatchWriter:
         return attempt
 
     def _correct_conditions(self, entries: list[Entry]) -> bool:
-        """Returns True if an `if_deleted_version` changed. That of an entry with an unknown outcome never does."""
-        corrected_versions: dict[str, int] = {}
+        """Returns True if a condition changed. That of an entry with an unknown outcome never does."""
+        corrected_versions: dict[str, Conditions] = {}
         for entry in entries:
             problem = find_problem(entry.result)
-            if problem and entry.if_deleted_version is not None:
-                version = self._deleted_versions.correct_version(entry.workspace_id, entry.if_deleted_version, problem)
-                if version != entry.if_deleted_version:
-                    corrected_versions[entry.workspace_id] = version
+            if problem and entry.conditions is not None:
+                corrected = self._deleted_versions.correct_conditions(entry.workspace_id, entry.conditions, problem)
+                if corrected != entry.conditions:
+                    corrected_versions[entry.workspace_id] = corrected
         for entry in entries:
             if entry.workspace_id in corrected_versions and not entry.may_have_applied:
-                entry.if_deleted_version = corrected_versions[entry.workspace_id]
+                entry.conditions = corrected_versions[entry.workspace_id]
         return bool(corrected_versions)

@@ -4,13 +4,15 @@ from collections.abc import Mapping, Sequence
 from itertools import zip_longest
 from typing import cast
 
+from worthwise._deleted_versions import Conditions
 from worthwise._json import encode_json
 from worthwise._problems import Effect, classify_write, describe_failed_resend, is_outcome_unknown, is_retry_safe
 from worthwise.types import BatchResult, Problem
 
+_CORRECTABLE_CODES = frozenset({"workspace_reopened", "document_overwritten"})
 # Versions only rise, so every attempt that arrives later fails the same condition.
-_PERMANENT_CONDITION_CODES = frozenset(
-    {"version_mismatch", "stale_source_version", "source_version_conflict", "workspace_deleted", "workspace_reopened"}
+_PERMANENT_CONDITION_CODES = _CORRECTABLE_CODES.union(
+    {"version_mismatch", "stale_source_version", "source_version_conflict", "workspace_deleted"}
 )
 
 
@@ -22,7 +24,7 @@ class Entry:
         self.document_key = (self.workspace_id, str(operation.get("document_id")))
         self.effect = classify_write(operation)
         self.has_source_version = self.effect is Effect.IDEMPOTENT_WRITE
-        self.if_deleted_version: int | None = None
+        self.conditions: Conditions | None = None
         self.may_have_applied = False
         # An attempt without a response can still change the document, at any later time.
         self.may_apply_later = False
@@ -35,9 +37,12 @@ class Entry:
             self.result = Problem(status=400, code="invalid_request", detail=detail, retryable=False)
 
     def encode_operation(self) -> bytes:
-        if self.if_deleted_version is None:
+        if self.conditions is None:
             return self.json
-        return b'{"if_deleted_version":%d,%b' % (self.if_deleted_version, self.json[1:])
+        deleted_version, bound = self.conditions
+        # A gateway of release 0.2.0 refuses this field, so the header carries its initial value.
+        bound_field = b'"max_overwritten_version":%d,' % bound if bound else b""
+        return b'{"if_deleted_version":%d,%b%b' % (deleted_version, bound_field, self.json[1:])
 
     def record_result(self, result: BatchResult) -> None:
         problem = find_problem(result)
@@ -54,7 +59,7 @@ class Entry:
         """`follows_resend` is true if an earlier operation on the document is resent, which may create it."""
         return (
             is_retry_safe(problem, self.effect)
-            or (problem["code"] == "workspace_reopened" and not self.may_have_applied)
+            or (problem["code"] in _CORRECTABLE_CODES and self.conditions is not None and not self.may_have_applied)
             or (problem["status"] == 404 and follows_resend)
         )
 

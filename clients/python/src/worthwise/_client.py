@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 
 from worthwise._admin import AsyncAdminClient
 from worthwise._batch import BatchWriter
-from worthwise._deleted_versions import DeletedVersions
+from worthwise._deleted_versions import MAX_OVERWRITTEN_VERSION_HEADER, DeletedVersions
 from worthwise._gateways import ApiRequest, GatewayPool, encode_id
 from worthwise._json import encode_json
 from worthwise._problems import Effect, WorthwiseError, classify_write
@@ -140,18 +140,20 @@ class AsyncWorthwiseClient:
         effect = classify_write(fields)
         content = {name: value for name, value in fields.items() if name != "if_version"}
         body, parameters = (None, content) if method == "DELETE" else (encode_json(content), {})
-        deleted_version = self._deleted_versions.get_version(workspace_id)
+        conditions = self._deleted_versions.get_conditions(workspace_id)
+        headers = {}
         while True:
             if effect is Effect.IDEMPOTENT_WRITE:
-                parameters["if_deleted_version"] = deleted_version
+                parameters["if_deleted_version"] = conditions.deleted_version
+                headers[MAX_OVERWRITTEN_VERSION_HEADER] = str(conditions.max_overwritten_version)
             target = f"{path}?{urlencode(parameters)}" if parameters else path
             try:
-                request = ApiRequest(method, target, effect, body, fields.get("if_version"))
+                request = ApiRequest(method, target, effect, body, fields.get("if_version"), headers=headers)
                 return cast(WriteResult, await self._gateways.send_request(request))
             except WorthwiseError as error:
-                sent_version = deleted_version
-                deleted_version = self._deleted_versions.correct_version(workspace_id, sent_version, error.problem)
-                if deleted_version == sent_version:
+                sent = conditions
+                conditions = self._deleted_versions.correct_conditions(workspace_id, sent, error.problem)
+                if conditions == sent:
                     raise
 
     async def _list_entries(

@@ -1,24 +1,36 @@
-"""Caches the `if_deleted_version` of reopened workspaces."""
+"""Caches the `if_deleted_version` and `max_overwritten_version` of workspaces."""
+
+from typing import NamedTuple
 
 from worthwise.types import Problem
 
+MAX_OVERWRITTEN_VERSION_HEADER = "Worthwise-Max-Overwritten-Version"
 _MAX_WORKSPACE_COUNT = 10_000
 
 
+class Conditions(NamedTuple):
+    deleted_version: int = 0
+    max_overwritten_version: int = 0
+
+
 class DeletedVersions:
-    """A deletion clears source versions, so only this condition keeps a resend from applying after a reopening."""
+    """A deletion or a restore lowers source versions, so only these conditions keep a resend from applying again."""
 
     def __init__(self) -> None:
-        self._versions_by_workspace_id: dict[str, int] = {}
+        self._conditions_by_workspace_id: dict[str, Conditions] = {}
 
-    def get_version(self, workspace_id: str) -> int:
-        return self._versions_by_workspace_id.get(workspace_id, 0)
+    def get_conditions(self, workspace_id: str) -> Conditions:
+        return self._conditions_by_workspace_id.get(workspace_id, Conditions())
 
-    def correct_version(self, workspace_id: str, sent_version: int, problem: Problem) -> int:
-        """Returns the version that `problem` names if it refuses `sent_version`, and otherwise `sent_version`."""
-        if problem["code"] != "workspace_reopened" or "deleted_version" not in problem:
-            return sent_version
-        if len(self._versions_by_workspace_id) >= _MAX_WORKSPACE_COUNT:
-            self._versions_by_workspace_id.clear()
-        self._versions_by_workspace_id[workspace_id] = problem["deleted_version"]
-        return problem["deleted_version"]
+    def correct_conditions(self, workspace_id: str, sent: Conditions, problem: Problem) -> Conditions:
+        """Returns the conditions that `problem` names if it refuses `sent`, and otherwise `sent`."""
+        if problem["code"] == "workspace_reopened" and "deleted_version" in problem:
+            corrected = sent._replace(deleted_version=problem["deleted_version"])
+        elif problem["code"] == "document_overwritten" and "committed_version" in problem:
+            corrected = sent._replace(max_overwritten_version=problem["committed_version"])
+        else:
+            return sent
+        if len(self._conditions_by_workspace_id) >= _MAX_WORKSPACE_COUNT:
+            self._conditions_by_workspace_id.clear()
+        self._conditions_by_workspace_id[workspace_id] = corrected
+        return corrected

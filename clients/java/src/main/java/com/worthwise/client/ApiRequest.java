@@ -17,7 +17,8 @@ record ApiRequest(
         @Nullable Long ifVersion,
         Effect effect,
         Duration serverWait,
-        TraceHeaders trace) {
+        TraceHeaders trace,
+        @Nullable Long maxOverwrittenVersion) {
     ApiRequest(
             String method,
             String path,
@@ -25,7 +26,7 @@ record ApiRequest(
             @Nullable Long ifVersion,
             Effect effect,
             Duration serverWait) {
-        this(method, path, body, ifVersion, effect, serverWait, TraceHeaders.NONE);
+        this(method, path, body, ifVersion, effect, serverWait, TraceHeaders.NONE, null);
     }
 
     /** Determines what may be resent after an unknown outcome. */
@@ -53,7 +54,11 @@ record ApiRequest(
     }
 
     ApiRequest withEffect(Effect newEffect) {
-        return new ApiRequest(method, path, body, ifVersion, newEffect, serverWait, trace);
+        return new ApiRequest(method, path, body, ifVersion, newEffect, serverWait, trace, maxOverwrittenVersion);
+    }
+
+    ApiRequest withMaxOverwrittenVersion(long version) {
+        return new ApiRequest(method, path, body, ifVersion, effect, serverWait, trace, version);
     }
 
     /** Percent-encodes a path segment or query value. */

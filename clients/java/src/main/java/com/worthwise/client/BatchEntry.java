@@ -15,7 +15,8 @@ final class BatchEntry {
             "stale_source_version",
             "source_version_conflict",
             "workspace_deleted",
-            DeletedVersions.WORKSPACE_REOPENED);
+            DeletedVersions.WORKSPACE_REOPENED,
+            DeletedVersions.DOCUMENT_OVERWRITTEN);
 
     record DocumentKey(String workspaceId, String documentId) {}
 
@@ -27,11 +28,10 @@ final class BatchEntry {
     /** An attempt without a response can still change the document, at any later time. */
     boolean mayApplyLater;
 
-    /** The caller has chosen {@link #ifDeletedVersion}, and handles each refusal itself. */
+    /** The caller has chosen the deleted version, and handles each refusal itself. The overwritten version is not sent. */
     boolean returnsRefusals;
 
-    @Nullable
-    Long ifDeletedVersion;
+    DeletedVersions.@Nullable Conditions conditions;
 
     @Nullable
     BatchResult result;

@@ -3,6 +3,7 @@ package com.worthwise.client;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.BatchEntry.DocumentKey;
+import com.worthwise.client.DeletedVersions.Conditions;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
 final class BatchWriter {
@@ -47,7 +49,7 @@ final class BatchWriter {
                 .map(operation -> {
                     BatchEntry entry = createEntry(operation);
                     entry.returnsRefusals = true;
-                    entry.ifDeletedVersion = getDeletedVersion.applyAsLong(operation.workspaceId());
+                    entry.conditions = new Conditions(getDeletedVersion.applyAsLong(operation.workspaceId()), 0);
                     return entry;
                 })
                 .iterator());
@@ -156,30 +158,30 @@ final class BatchWriter {
 
     /** All operations of a workspace get the same condition, so that its refusal cannot reorder them. */
     private void addDeletionConditions(List<BatchEntry> batch) {
-        Map<String, Long> versions = new HashMap<>();
+        Map<String, Conditions> versions = new HashMap<>();
         for (BatchEntry entry : batch) {
             if (entry.idempotent) {
-                versions.computeIfAbsent(entry.key.workspaceId(), gateways.getDeletedVersions()::getVersion);
+                versions.computeIfAbsent(entry.key.workspaceId(), gateways.getDeletedVersions()::getConditions);
             }
         }
-        batch.forEach(entry -> entry.ifDeletedVersion = versions.get(entry.key.workspaceId()));
+        batch.forEach(entry -> entry.conditions = versions.get(entry.key.workspaceId()));
     }
 
     /** Returns true if a condition changed. That of an entry with an unknown outcome never does. */
     private boolean correctDeletionConditions(List<BatchEntry> entries) {
-        Map<String, Long> correctedVersions = new HashMap<>();
+        Map<String, Conditions> correctedVersions = new HashMap<>();
         for (BatchEntry entry : entries) {
-            if (entry.ifDeletedVersion != null && entry.result != null) {
-                long version = gateways.getDeletedVersions()
-                        .correctVersion(entry.key.workspaceId(), entry.ifDeletedVersion, entry.result.toProblem());
-                if (version != entry.ifDeletedVersion) {
-                    correctedVersions.put(entry.key.workspaceId(), version);
+            if (entry.conditions != null && entry.result != null) {
+                Conditions corrected = gateways.getDeletedVersions()
+                        .correctConditions(entry.key.workspaceId(), entry.conditions, entry.result.toProblem());
+                if (!corrected.equals(entry.conditions)) {
+                    correctedVersions.put(entry.key.workspaceId(), corrected);
                 }
             }
         }
         for (BatchEntry entry : entries) {
             if (!entry.mayHaveApplied && correctedVersions.containsKey(entry.key.workspaceId())) {
-                entry.ifDeletedVersion = correctedVersions.get(entry.key.workspaceId());
+                entry.conditions = correctedVersions.get(entry.key.workspaceId());
             }
         }
         return !correctedVersions.isEmpty();
@@ -224,9 +226,10 @@ final class BatchWriter {
     /** @param followsResend whether an earlier operation on the document is resent, which may create it */
     private static boolean isResendable(BatchEntry entry, Problem problem, boolean followsResend) {
         return GatewayPool.isRetrySafe(problem, entry.idempotent ? Effect.IDEMPOTENT_WRITE : Effect.WRITE)
-                || (entry.ifDeletedVersion != null
+                || (entry.conditions != null
                         && !entry.mayHaveApplied
-                        && problem.code().equals(DeletedVersions.WORKSPACE_REOPENED))
+                        && (problem.code().equals(DeletedVersions.WORKSPACE_REOPENED)
+                                || problem.code().equals(DeletedVersions.DOCUMENT_OVERWRITTEN)))
                 || (followsResend && problem.status() == 404);
     }
 
@@ -235,14 +238,26 @@ final class BatchWriter {
         body.writeBytes("{\"operations\":[".getBytes(StandardCharsets.UTF_8));
         for (int index = 0; index < entries.size(); index++) {
             BatchEntry entry = entries.get(index);
-            String opening =
-                    entry.ifDeletedVersion == null ? "{" : "{\"if_deleted_version\":" + entry.ifDeletedVersion + ",";
-            body.writeBytes(opening.getBytes(StandardCharsets.UTF_8));
+            body.writeBytes(formatOpening(entry.conditions).getBytes(StandardCharsets.UTF_8));
             body.write(entry.json, 1, entry.json.length - 1);
             body.write(index < entries.size() - 1 ? ',' : ']');
         }
         body.write('}');
-        return new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, classifyBatch(entries), Duration.ZERO);
+        ApiRequest request =
+                new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, classifyBatch(entries), Duration.ZERO);
+        return entries.stream().anyMatch(entry -> entry.conditions != null && !entry.returnsRefusals)
+                ? request.withMaxOverwrittenVersion(0)
+                : request;
+    }
+
+    /** A gateway of release 0.2.0 refuses the field {@code max_overwritten_version}, so the header carries its initial value. */
+    private static String formatOpening(@Nullable Conditions conditions) {
+        if (conditions == null) {
+            return "{";
+        }
+        long bound = conditions.maxOverwrittenVersion();
+        return "{\"if_deleted_version\":" + conditions.deletedVersion() + ","
+                + (bound == 0 ? "" : "\"max_overwritten_version\":" + bound + ",");
     }
 
     private static Effect classifyBatch(List<BatchEntry> entries) {

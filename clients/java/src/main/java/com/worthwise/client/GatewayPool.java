@@ -214,6 +214,11 @@ final class GatewayPool implements AutoCloseable {
         if (request.ifVersion() != null) {
             builder.header("If-Match", "\"" + request.ifVersion() + "\"");
         }
+        if (request.maxOverwrittenVersion() != null) {
+            builder.header(
+                    "Worthwise-Max-Overwritten-Version",
+                    request.maxOverwrittenVersion().toString());
+        }
         if (request.trace().requestId() != null) {
             builder.header(TraceHeaders.REQUEST_ID, request.trace().requestId());
         }

@@ -68,26 +68,27 @@ public final class WorthwiseClient implements AutoCloseable {
             throw new IllegalArgumentException("the operation \"restrict\" needs writeBatch");
         }
         DeletedVersions deletedVersions = gateways.getDeletedVersions();
-        long deletedVersion = deletedVersions.getVersion(operation.workspaceId());
+        DeletedVersions.Conditions conditions = deletedVersions.getConditions(operation.workspaceId());
         while (true) {
             try {
-                return sendWrite(operation, deletedVersion);
+                return sendWrite(operation, conditions);
             } catch (WorthwiseException e) {
-                long sentVersion = deletedVersion;
-                deletedVersion = deletedVersions.correctVersion(operation.workspaceId(), sentVersion, e.getProblem());
-                if (deletedVersion == sentVersion) {
+                DeletedVersions.Conditions sent = conditions;
+                conditions = deletedVersions.correctConditions(operation.workspaceId(), sent, e.getProblem());
+                if (conditions.equals(sent)) {
                     throw e;
                 }
             }
         }
     }
 
-    private WriteResult sendWrite(WriteOperation operation, long deletedVersion) {
+    private WriteResult sendWrite(WriteOperation operation, DeletedVersions.Conditions conditions) {
         String path = formatDocumentPath(operation.workspaceId(), operation.documentId());
         boolean delete = operation.op().equals("delete");
         Long sourceVersion = operation.fields().sourceVersion();
         if (sourceVersion != null) {
-            path += (delete ? "?source_version=" + sourceVersion + "&" : "?") + "if_deleted_version=" + deletedVersion;
+            path += (delete ? "?source_version=" + sourceVersion + "&" : "?") + "if_deleted_version="
+                    + conditions.deletedVersion();
         }
         ApiRequest request = ApiRequest.ofWrite(
                 operation.op().toUpperCase(Locale.ROOT),
@@ -95,6 +96,9 @@ public final class WorthwiseClient implements AutoCloseable {
                 delete ? null : operation.fields(),
                 operation.ifVersion(),
                 sourceVersion != null);
+        if (sourceVersion != null) {
+            request = request.withMaxOverwrittenVersion(conditions.maxOverwrittenVersion());
+        }
         boolean conditional = sourceVersion == null && operation.isIdempotent();
         return gateways.sendRequest(
                 conditional ? request.withEffect(ApiRequest.Effect.CONDITIONAL_WRITE) : request, WriteResult.class);
@@ -245,7 +249,8 @@ public final class WorthwiseClient implements AutoCloseable {
                         null,
                         ApiRequest.Effect.READ,
                         serverWait,
-                        trace),
+                        trace,
+                        null),
                 SearchResponse.class);
         SearchResponse body = Objects.requireNonNull(attempt.value());
         return new SearchResponse(

@@ -1,5 +1,7 @@
 package com.worthwise.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.client.model.WriteOperation;
@@ -47,9 +49,10 @@ final class RetryCases {
         }
     }
 
-    static String formatRequest(String target, String ifMatch, String body) {
+    static String formatRequest(String target, String ifMatch, String bound, String body) {
+        assertThat(bound != null).isEqualTo((target + body).contains("if_deleted_version"));
         if (!target.equals("POST /v1/batch")) {
-            return ifMatch == null ? target : target + " " + ifMatch;
+            return (ifMatch == null ? target : target + " " + ifMatch) + formatBound(bound);
         }
         try {
             return Json.MAPPER
@@ -57,11 +60,17 @@ final class RetryCases {
                     .get("operations")
                     .valueStream()
                     .map(operation -> operation.get("document_id").asText()
-                            + (operation.has("if_deleted_version") ? "@" + operation.get("if_deleted_version") : ""))
+                            + (operation.has("if_deleted_version") ? "@" + operation.get("if_deleted_version") : "")
+                            + formatBound(
+                                    operation.path("max_overwritten_version").asText(bound)))
                     .collect(Collectors.joining(" "));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static String formatBound(String bound) {
+        return bound == null || bound.equals("0") ? "" : "<=" + bound;
     }
 
     private static WriteOperation createOperation(JsonNode name) {

@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WorthwiseClientTest {
     private record Reply(int status, String contentType, String body, int retryAfterSeconds) {}
 
-    private record Request(String target, String ifMatch, String body) {}
+    private record Request(String target, String ifMatch, String bound, String body) {}
 
     private static final Reply DISCONNECT = new Reply(0, "", "", 0);
     private static final Reply STALL = new Reply(1, "", "", 0);
@@ -83,7 +83,7 @@ final class WorthwiseClientTest {
         assertThat(retryCase.get("calls").valueStream().flatMap(call -> RetryCases.runCall(client, call)))
                 .containsExactlyElementsOf(RetryCases.listTexts(retryCase.get("expected_results")));
         assertThat(requests)
-                .map(request -> RetryCases.formatRequest(request.target, request.ifMatch, request.body))
+                .map(request -> RetryCases.formatRequest(request.target, request.ifMatch, request.bound, request.body))
                 .containsExactlyElementsOf(RetryCases.listTexts(retryCase.get("expected_requests")));
     }
 
@@ -328,6 +328,7 @@ final class WorthwiseClientTest {
             requests.add(new Request(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI(),
                     exchange.getRequestHeaders().getFirst("If-Match"),
+                    exchange.getRequestHeaders().getFirst("Worthwise-Max-Overwritten-Version"),
                     new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
             Reply reply = Objects.requireNonNullElse(replies.poll(), DISCONNECT);
             if (!reply.equals(DISCONNECT)) {

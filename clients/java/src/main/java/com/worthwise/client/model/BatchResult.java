@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unchanged true for a restore that found the document as its record has it
  * @param liveVersion with {@code version_mismatch}: the version of the document, or 0 if it is absent
- * @param committedVersion with {@code version_mismatch}: the latest version of the workspace
+ * @param committedVersion with {@code version_mismatch} or {@code document_overwritten}: the latest version of the workspace
  * @param retainsReaders with {@code version_mismatch}: the document is deleted, and has other readers than the default
  * @param restricted with {@code version_mismatch}: the document or its tombstone lacks the reader {@code *}
  * @param restrictedCount with {@code version_mismatch}, if it is known: the workspace's documents and tombstones without the reader {@code *}
@@ -74,7 +74,7 @@ public record BatchResult(
                 problem.deletedVersion(),
                 false,
                 null,
-                null,
+                problem.committedVersion(),
                 false,
                 false,
                 null,
@@ -98,6 +98,7 @@ public record BatchResult(
                 retryable,
                 deletedVersion,
                 deletedTimeMs,
-                storedSourceVersion);
+                storedSourceVersion,
+                committedVersion);
     }
 }

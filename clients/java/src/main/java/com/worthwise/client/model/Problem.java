@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An error of the API. {@code deletedVersion} accompanies status 410 and {@code workspace_reopened}. The latter, and the 410 of a read, can have {@code deletedTimeMs}.
  *
  * @param storedSourceVersion with status 409: the document's highest source version, if it has one
+ * @param committedVersion with {@code document_overwritten}, and {@code version_mismatch} of a document: the latest version of the workspace
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Problem(
@@ -17,11 +18,12 @@ public record Problem(
         boolean retryable,
         @Nullable Long deletedVersion,
         @Nullable Long deletedTimeMs,
-        @Nullable Long storedSourceVersion) {
+        @Nullable Long storedSourceVersion,
+        @Nullable Long committedVersion) {
     public static final String OUTCOME_UNKNOWN = "outcome_unknown";
 
     public Problem(int status, String code, String detail, boolean retryable, @Nullable Long deletedVersion) {
-        this(status, code, detail, retryable, deletedVersion, null, null);
+        this(status, code, detail, retryable, deletedVersion, null, null, null);
     }
 
     public static Problem ofUnknownOutcome(String detail, boolean retryable) {

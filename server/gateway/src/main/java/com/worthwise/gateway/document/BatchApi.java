@@ -89,7 +89,7 @@ public final class BatchApi {
     }
 
     public CompletableFuture<HttpResponse> writeBatch(ApiRequest request, Permissions permissions) {
-        Batch batch = new Batch(request.getBody(), permissions);
+        Batch batch = new Batch(request.getBody(), permissions, request.findMaxOverwrittenVersion());
         request.parseBody(batch::readField);
         if (!batch.hasOperationsField) {
             throw ApiException.ofInvalidRequest("operations is required");
@@ -161,6 +161,7 @@ public final class BatchApi {
     private final class Batch {
         private final byte[] body;
         private final Permissions permissions;
+        private final @Nullable Long maxOverwrittenVersion;
         private final List<@Nullable WriteOutcome> outcomes = new ArrayList<>();
         private final Map<ByteString, Group> groupsByKey = new LinkedHashMap<>();
         private final Queue<UnparsedElement> unparsedElements = new ArrayDeque<>();
@@ -173,7 +174,8 @@ public final class BatchApi {
         private boolean hasOperationsField;
         private long sliceHeapBytes;
 
-        Batch(byte[] body, Permissions permissions) {
+        Batch(byte[] body, Permissions permissions, @Nullable Long maxOverwrittenVersion) {
+            this.maxOverwrittenVersion = maxOverwrittenVersion;
             this.body = body;
             this.permissions = permissions;
         }
@@ -207,7 +209,7 @@ public final class BatchApi {
                 return;
             }
             try {
-                BatchElement element = new BatchElement();
+                BatchElement element = new BatchElement(maxOverwrittenVersion);
                 input.readObject("an operation", element::readField);
                 addOperation(index, element);
             } catch (ApiException e) {
@@ -252,7 +254,7 @@ public final class BatchApi {
             while (sliceHeapBytes < MAX_SLICE_HEAP_BYTES && !unparsedElements.isEmpty()) {
                 UnparsedElement unparsed = unparsedElements.remove();
                 try {
-                    BatchElement element = new BatchElement();
+                    BatchElement element = new BatchElement(maxOverwrittenVersion);
                     JsonInput.parseBody(
                             Arrays.copyOfRange(body, unparsed.startByte(), unparsed.endByte()),
                             byteCount -> sliceHeapBytes += byteCount,

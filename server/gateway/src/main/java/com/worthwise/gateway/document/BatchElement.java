@@ -18,6 +18,11 @@ final class BatchElement {
     private @Nullable String workspaceId;
     private @Nullable String documentId;
 
+    /** The element's own {@code max_overwritten_version} replaces {@code defaultMaxOverwrittenVersion}. */
+    BatchElement(@Nullable Long defaultMaxOverwrittenVersion) {
+        fields.setMaxOverwrittenVersion(defaultMaxOverwrittenVersion);
+    }
+
     void readField(JsonInput input, String name) throws IOException {
         switch (name) {
             case "op" -> kind = input.readString(name);
@@ -26,6 +31,8 @@ final class BatchElement {
             case "if_version" -> fields.setIfVersion(input.readInteger(name, 1, JsonInput.MAX_VERSION));
             case WriteApi.IF_DELETED_VERSION ->
                 fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
+            case "max_overwritten_version" ->
+                fields.setMaxOverwrittenVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
             case "deleted",
                     "overwrite",
                     "keep_changes",

@@ -43,6 +43,7 @@ final class OperationFields {
     private @Nullable Long sourceVersion;
     private @Nullable Long ifVersion;
     private @Nullable Long ifDeletedVersion;
+    private @Nullable Long maxOverwrittenVersion;
 
     OperationFields(boolean batchElement) {
         this.batchElement = batchElement;
@@ -77,6 +78,11 @@ final class OperationFields {
 
     void setIfDeletedVersion(@Nullable Long ifDeletedVersion) {
         this.ifDeletedVersion = ifDeletedVersion;
+    }
+
+    /** It takes effect only together with {@link #setIfDeletedVersion}. */
+    void setMaxOverwrittenVersion(@Nullable Long maxOverwrittenVersion) {
+        this.maxOverwrittenVersion = maxOverwrittenVersion;
     }
 
     WriteOperation buildPut(ByteString documentKey) {
@@ -180,6 +186,9 @@ final class OperationFields {
                 WriteOperation.newBuilder().setKey(documentKey).setBulk(bulk);
         if (ifDeletedVersion != null) {
             operation.setIfDeletedVersion(ifDeletedVersion);
+            if (maxOverwrittenVersion != null) {
+                operation.setMaxOverwrittenVersion(maxOverwrittenVersion);
+            }
         }
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);

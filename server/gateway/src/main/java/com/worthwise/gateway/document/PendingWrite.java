@@ -89,7 +89,10 @@ final class PendingWrite {
         }
         // After a split, the earlier bound can be a version of the parent that the child has yet to assign.
         versionBound = unknownOutcomeCause == null ? committedVersion : Math.min(versionBound, committedVersion);
-        WriteOperation.Builder attempt = operations.getFirst().toBuilder().setMaxOverwrittenVersion(versionBound);
+        WriteOperation.Builder attempt = operations.getFirst().toBuilder();
+        if (!attempt.hasMaxOverwrittenVersion() || attempt.getMaxOverwrittenVersion() > versionBound) {
+            attempt.setMaxOverwrittenVersion(versionBound);
+        }
         if (!attempt.hasIfDeletedVersion()) {
             attempt.setMaxDeletedVersion(versionBound);
         }
@@ -100,7 +103,8 @@ final class PendingWrite {
     boolean canRaiseVersionBound(WriteResult result) {
         return isIdempotent()
                 && unknownOutcomeCause == null
-                && (result.getOutcome() == WriteResult.Outcome.DOCUMENT_OVERWRITTEN
+                && ((result.getOutcome() == WriteResult.Outcome.DOCUMENT_OVERWRITTEN
+                                && !WriteOutcome.exceedsClientBound(operations.getFirst(), result))
                         || (result.getOutcome() == WriteResult.Outcome.WORKSPACE_REOPENED
                                 && !operations.getFirst().hasIfDeletedVersion()));
     }
@@ -225,6 +229,7 @@ final class PendingWrite {
         }
         boolean retryable = (operation.hasSourceVersion() || operation.hasIfVersion())
                 && refusal.error().getCode() != ErrorCode.WORKSPACE_REOPENED
+                && refusal.error().getCode() != ErrorCode.DOCUMENT_OVERWRITTEN
                 && refusal.error().getCode() != ErrorCode.WORKSPACE_DELETED;
         return new WriteOutcome.Failed(ApiException.ofUnknownOutcome(unknownOutcomeCause, retryable));
     }

@@ -141,6 +141,7 @@ public final class WriteApi {
         OperationFields fields = new OperationFields(false);
         fields.setIfVersion(request.findIfMatchVersion());
         fields.setIfDeletedVersion(request.findIntegerParameter(IF_DELETED_VERSION, 0, JsonInput.MAX_VERSION));
+        fields.setMaxOverwrittenVersion(request.findMaxOverwrittenVersion());
         return fields;
     }
 }

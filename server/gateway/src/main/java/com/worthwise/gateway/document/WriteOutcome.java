@@ -61,12 +61,7 @@ sealed interface WriteOutcome {
                 createFailure(
                         ErrorCode.OVERLOADED,
                         "the writes change more documents with large readers or attributes than the log partition can apply in time");
-            // The client must not repeat the write either, because that would undo the restore.
-            case DOCUMENT_OVERWRITTEN ->
-                new Failed(ApiException.ofUnknownOutcome(
-                        "the log did not answer, and a restore overwrote the document at version "
-                                + result.getVersion(),
-                        false));
+            case DOCUMENT_OVERWRITTEN -> new Failed(createOverwriteError(operation, result));
             case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };
@@ -75,6 +70,24 @@ sealed interface WriteOutcome {
     static ApiException createStoreLagError() {
         return new ApiException(
                 ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
+    }
+
+    /** Returns true if the restore that {@code result} names is after the {@code max_overwritten_version} that the client sent. */
+    static boolean exceedsClientBound(WriteOperation operation, WriteResult result) {
+        return operation.hasMaxOverwrittenVersion() && result.getVersion() > operation.getMaxOverwrittenVersion();
+    }
+
+    private static ApiException createOverwriteError(WriteOperation operation, WriteResult result) {
+        String cause = "a restore overwrote the document at version " + result.getVersion();
+        if (!exceedsClientBound(operation, result)) {
+            // The client must not repeat the write either, because that would undo the restore.
+            return ApiException.ofUnknownOutcome("the log did not answer, and " + cause, false);
+        }
+        return ApiException.ofFailedCondition(
+                ErrorCode.DOCUMENT_OVERWRITTEN,
+                "max_overwritten_version is " + operation.getMaxOverwrittenVersion() + ", but " + cause,
+                json -> json.writeNumberField(
+                        "committed_version", Math.max(result.getVersion(), result.getCommittedVersion())));
     }
 
     private static ApiException createMismatchError(WriteOperation operation, WriteResult result) {

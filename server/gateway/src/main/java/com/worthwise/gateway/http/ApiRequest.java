@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRequest {
     public static final String IF_MATCH = "If-Match";
 
+    /** It is a header because a gateway of release 0.2.0 ignores an unknown one, so clients can send it to any release. */
+    private static final AsciiString MAX_OVERWRITTEN_VERSION = AsciiString.cached("Worthwise-Max-Overwritten-Version");
+
     /** An {@link AsciiString} caches its hash, whereas a header lookup hashes a String each time. */
     private static final AsciiString IF_MATCH_NAME = AsciiString.cached(IF_MATCH);
 
@@ -140,6 +143,12 @@ public final class ApiRequest {
         }
         return parseInteger(
                 value.substring(1, value.length() - 1), "the version in If-Match", 1, JsonInput.MAX_VERSION);
+    }
+
+    /** Returns the default {@code max_overwritten_version} of the request's writes that have {@code if_deleted_version}, or null. */
+    public @Nullable Long findMaxOverwrittenVersion() {
+        String value = request.headers().get(MAX_OVERWRITTEN_VERSION);
+        return value == null ? null : parseInteger(value, MAX_OVERWRITTEN_VERSION.toString(), 0, JsonInput.MAX_VERSION);
     }
 
     /** Charges the values as {@code reader} consumes them. */

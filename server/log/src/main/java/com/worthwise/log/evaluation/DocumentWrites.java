@@ -78,7 +78,10 @@ public final class DocumentWrites {
         // A recovery can give a row a lower version, and the result must be one that the partition has assigned.
         long overwrittenVersion = Math.min(previous.getOverwrittenVersion(), previous.getVersion());
         return operation.hasMaxOverwrittenVersion() && overwrittenVersion > operation.getMaxOverwrittenVersion()
-                ? new Decision.Unchanged(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion)
+                ? new Decision.Unchanged(
+                        Decision.createResult(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion).toBuilder()
+                                .setCommittedVersion(workspace.getLatestVersion())
+                                .build())
                 : createChange(fields);
     }
 

@@ -9,11 +9,13 @@ import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
+    private static final String OVERWRITE_HEADER = "Worthwise-Max-Overwritten-Version";
+
     private final SimulatedApi api = new SimulatedApi(2, Map.of("gateway.max_concurrent_writes", "20"));
     private final TestWorkspace workspace = api.workspace;
 
@@ -106,11 +110,57 @@ class WriteSimulationTest {
         assertThat(workspace.getDocument("page").getVersion()).isEqualTo(restoredVersion);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PUT,''", "PATCH,''", "DELETE,&source_version=20"})
+    void clientsResendDoesNotUndoAnOverwritingRestore(String method, String query) {
+        workspace.putDocument("page", "{'text': 'first', 'source_version': 11}").requireSuccess();
+        Object body = switch (method) {
+            case "PUT" -> Map.of("text", "second", "readers", List.of("*"), "source_version", 20);
+            case "PATCH" -> Map.of("readers", List.of("*"), "source_version", 20);
+            default -> new byte[0];
+        };
+        String uri = workspace.getDocumentPath("page") + "?if_deleted_version=0" + query;
+        api.client.sendRequest(method, uri, body, OVERWRITE_HEADER, "0").requireSuccess();
+        long restoredVersion = overwritePage();
+        long latestVersion = workspace.putText("other", "text");
+
+        Reply resend = api.client.sendRequest(method, uri, body, OVERWRITE_HEADER, "0");
+
+        assertThat(resend.requireProblem(412, "document_overwritten")
+                        .path("committed_version")
+                        .asLong())
+                .isEqualTo(latestVersion);
+        assertThat(workspace.getDocument("page").getVersion()).isEqualTo(restoredVersion);
+        Reply replay = api.client.sendRequest(method, uri, body, OVERWRITE_HEADER, String.valueOf(latestVersion));
+        assertThat(replay.requireSuccess().path("version").asLong()).isGreaterThan(latestVersion);
+    }
+
+    @Test
+    void batchFieldReplacesTheBoundOfTheHeader() {
+        long restoredVersion = overwritePage();
+        Map<String, Object> put = workspace.createOperation(
+                "put", "page", "text", "second", "source_version", 20, "if_deleted_version", 0);
+        Map<String, Object> replay = new HashMap<>(put);
+        replay.put("max_overwritten_version", restoredVersion);
+
+        List<List<Integer>> statuses = Stream.of(List.of(put), List.of(put, put), List.of(replay))
+                .map(operations -> api.client
+                        .sendRequest("POST", "/v1/batch", Map.of("operations", operations), OVERWRITE_HEADER, "0")
+                        .requireSuccess()
+                        .path("results")
+                        .valueStream()
+                        .map(result -> result.path("status").asInt())
+                        .toList())
+                .toList();
+
+        assertThat(statuses).containsExactly(List.of(412), List.of(412, 412), List.of(200));
+    }
+
     @Test
     @ExpectedToFail(
-            value = "A request has no condition that tells a client's resend from an intended replay",
+            value = "The sink sends no max_overwritten_version, because Kafka's redelivery equals an intended replay",
             withExceptions = KnownFailure.class)
-    void clientsResendDoesNotUndoAnOverwritingRestore() {
+    void sinksRedeliveryDoesNotUndoAnOverwritingRestore() {
         String put = "{'text': 'second', 'readers': ['*'], 'source_version': 20}";
         workspace.putDocument("page", put).requireSuccess();
         long restoredVersion = overwritePage();
