@@ -140,6 +140,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Batching by load, and what is left in a search](load-pacing.md)
 - [Where a search waits, and what its threads cost](search-threads.md)
 - [Where the gateway's CPU goes](gateway-cpu.md)
+- [The work that a search asks for, and the gateway's own](work-of-a-search.md)
 - [Waking a thread costs more than its work](threads-and-wake-ups.md)
 - [Scheduling is not what makes an edit expensive](thread-scheduling.md)
 - [Why the cached case became slower](cached-regression.md)

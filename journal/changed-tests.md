@@ -448,3 +448,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `StoredFormatTest`, `UpgradeTest` | The record of released formats is that of 0.2.0, and is compared with each format's newest version. The fixtures of 0.2.0 are new | As strict. Every earlier fixture remains |
 | `RecallMeasurement`, `Workload` | Two more families of keyword queries in large workspaces | Stricter. The former queries keep their own figure |
 | `TimeSlicesTest` | It expects the [new slices](thread-scheduling.md) of five kinds of threads, instead of 0.5 ms for a worker and the default for a background thread | Outdated. As strict; second reader: pending |
+| `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` | It sends the [new condition](bugs/client-resend-undoes-an-overwriting-restore.md), for three methods, and passes. Its former body is `sinksRedelivery*`, which is still expected to fail | Stricter; second reader: pending |
