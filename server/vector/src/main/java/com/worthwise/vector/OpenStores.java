@@ -4,11 +4,13 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.vector.backup.VectorBackupContext;
 import com.worthwise.vector.rows.ModelIdentity;
+import com.worthwise.vector.search.ReplicaIndexes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The open vector replicas of a node, which share its memory for pending chunks equally. Thread-safe. */
 final class OpenStores {
@@ -46,6 +48,12 @@ final class OpenStores {
             throw new RpcException(RpcStatus.UNAVAILABLE, "no vector replica is open: replicaId=" + replicaId);
         }
         return store;
+    }
+
+    @Nullable
+    ReplicaIndexes findIndexes(long replicaId) {
+        VectorStore store = storesByReplicaId.get(replicaId);
+        return store == null ? null : store.getIndexes();
     }
 
     /** Returns the number of pending chunks that one replica may keep in memory. */

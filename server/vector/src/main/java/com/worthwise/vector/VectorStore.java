@@ -18,6 +18,8 @@ import com.worthwise.runtime.disk.CheckpointSource;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.disk.WriteBatch;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.store.ChangeBatch;
 import com.worthwise.store.ReadCost;
 import com.worthwise.store.ReplicaHandle;
@@ -97,7 +99,7 @@ final class VectorStore implements Store, VectorSink {
         pendingSet = supplier.getPendingSet();
         retryQueue = supplier.getRetryQueue();
         pullServer = new PullServer(replica, embedding.model(), pendingSet, supplier, pullReadExecutor);
-        indexes = new ReplicaIndexes(search, replica);
+        indexes = new ReplicaIndexes(search, replica, openStores::findIndexes);
         verifier = new DocumentVerifier(embedding.model(), embedding.codec());
     }
 
@@ -147,7 +149,10 @@ final class VectorStore implements Store, VectorSink {
 
     /** Thread-safe, and it never blocks. */
     ReadCost estimateSearchCost(SearchVectorsRequest request) {
-        if (request.getStandby() || request.hasDeferredChunks() || request.getMaxRejectedDocumentCount() > 0) {
+        if (request.getStandby()
+                || request.hasDeferredChunks()
+                || isLeftToPeer(request)
+                || request.getMaxRejectedDocumentCount() > 0) {
             return ReadCost.SHORT_SCAN;
         }
         if (request.getExcludedDocumentKeysCount() > 0
@@ -162,6 +167,11 @@ final class VectorStore implements Store, VectorSink {
     /** Thread-safe. {@code freshness} must have been read before the call. Only the result reads vectors from the disk. */
     Supplier<SearchVectorsResponse> startSearch(
             SearchVectorsRequest request, Freshness freshness, long deadlineMillis) {
+        if (isLeftToPeer(request)) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "replicaId=" + replica.getReplicaId() + " lacks the workspace's index, which its peer has");
+        }
         SearchVectorsResponse.Builder response =
                 SearchVectorsResponse.newBuilder().setFreshness(limitFreshness(request.getWorkspaceKey(), freshness));
         if (request.getMaxRejectedDocumentCount() > 0) {
@@ -185,6 +195,13 @@ final class VectorStore implements Store, VectorSink {
                     .limitFreshness(response.getFreshness()));
         }
         return response::build;
+    }
+
+    private boolean isLeftToPeer(SearchVectorsRequest request) {
+        return request.getCandidateCount() > 0
+                && !request.getExact()
+                && !request.hasDeferredChunks()
+                && indexes.isLeftToPeer(request.getWorkspaceKey());
     }
 
     @Override
@@ -248,7 +265,7 @@ final class VectorStore implements Store, VectorSink {
 
     @Override
     public boolean isReadyForCutOver() {
-        return isReadyToServe() && !supplier.isComparingBacklog();
+        return isReadyToServe() && !supplier.isComparingBacklog() && !indexes.awaitsMemory();
     }
 
     @Override

@@ -296,6 +296,12 @@ public final class VectorStoreFactory implements StoreFactory {
                         VectorStore.class,
                         request.getReplicaId(),
                         store -> store.getIndexes().readAssignments(request)));
+        transport.registerHandler(
+                PeerIndexes.GET_INDEX_STATE,
+                request -> CompletableFuture.completedFuture(openStores
+                        .getStore(request.getReplicaId())
+                        .getIndexes()
+                        .readIndexState(request.getWorkspaceKey())));
         transport.registerHandler(StoreMethods.SEARCH_VECTORS, request -> {
             validateSearch(request);
             return admission.submitRead(VectorStore.class, request.getTarget(), new SearchOperation(request));

@@ -24,6 +24,9 @@ final class FakeReplicaHandle implements ReplicaHandle {
     ShardDescriptor sourceShard;
     boolean transitionTarget;
     boolean caughtUp = true;
+    /** While it is set, {@link #runOnExecutor} discards its tasks, so no index is built. */
+    boolean executorsPaused;
+
     StoreReplicaStatus.State state = StoreReplicaStatus.State.SERVING;
     Freshness freshness = Freshness.getDefaultInstance();
 
@@ -109,7 +112,9 @@ final class FakeReplicaHandle implements ReplicaHandle {
 
     @Override
     public void runOnExecutor(Executor executor, Runnable task) {
-        runInBackground(task);
+        if (!executorsPaused) {
+            runInBackground(task);
+        }
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexPersistenceTest {
     private static final int PAGE_COUNT = 3000;
@@ -166,6 +167,60 @@ class IndexPersistenceTest {
         cluster.assertConverged();
         cluster.runFor(100);
         assertThat(listCheckpointFiles(2)).isEmpty();
+    }
+
+    /** The kill follows after {@code delayMillis} of the erasure, or at its end. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 8, 16, 32, Integer.MAX_VALUE})
+    void restartDuringOrAfterAnErasureRestoresTheIndex(int delayMillis) {
+        cluster.log.deleteDocument("w", "page0");
+        cluster.assertConverged();
+        TestReplica replica = cluster.getReplica(2);
+        replica.database.flush();
+        CompletableFuture<?> erasure = replica.startErasure();
+        for (int millis = 0; millis < delayMillis && !erasure.isDone(); millis++) {
+            cluster.runFor(1);
+        }
+
+        cluster.restartReplica(2);
+        cluster.runFor(500);
+        loadIndex(2);
+
+        assertThat(cluster.getReplica(2).getMeter("index.restores")).isEqualTo(1);
+        assertThat(cluster.getReplica(2).getMeter("index.assignments")).isZero();
+    }
+
+    @Test
+    void erasureUnderEditsReplacesTheCodebookAndEveryFileWithOneTraining() {
+        cluster.log.deleteDocument("w", "page0");
+        cluster.assertConverged();
+        TestReplica replica = cluster.getReplica(2);
+        List<String> files = listCheckpointFiles(2);
+        double trainingCount = replica.getMeter("index.trainings");
+
+        CompletableFuture<?> erasure = replica.startErasure();
+        for (int page = 1; !erasure.isDone(); page++) {
+            cluster.log.deleteDocument("w", "page" + page);
+            cluster.runFor(1);
+        }
+
+        assertThat(erasure).isCompleted();
+        assertThat(listCheckpointFiles(2)).hasSameSizeAs(files).doesNotContainAnyElementsOf(files);
+        cluster.runFor(5000);
+        assertThat(replica.getMeter("index.trainings")).isEqualTo(trainingCount + 1);
+    }
+
+    @Test
+    void erasureDeletesTheStoredIndexIfItsReplacementIsLate() {
+        cluster.log.deleteDocument("w", "page0");
+        cluster.assertConverged();
+        TestReplica replica = cluster.getReplica(2);
+        replica.handle.executorsPaused = true;
+
+        eraseReplica(replica);
+
+        assertThat(listCheckpointFiles(2)).isEmpty();
+        assertThat(replica.countRows(VectorTables.MODEL)).isEqualTo(MODEL_ROW_COUNT);
     }
 
     @Test

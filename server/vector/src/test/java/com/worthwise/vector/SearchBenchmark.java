@@ -143,7 +143,8 @@ public final class SearchBenchmark {
                         throw defect;
                     },
                     metrics);
-            ReplicaIndexes indexes = new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database));
+            ReplicaIndexes indexes =
+                    new ReplicaIndexes(context, new FakeReplicaHandle(1, loop, loop, database), _ -> null);
             Searcher searcher = (query, resultCount) -> {
                 SearchVectorsResponse.Builder response = SearchVectorsResponse.newBuilder();
                 SearchVectorsRequest request = TestRequests.createSearch(workspaceKey, query, resultCount)

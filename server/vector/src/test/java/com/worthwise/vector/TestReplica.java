@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A vector replica on a simulated node of its own, with a minimal replica runtime that follows a {@link FakeLog}. */
 final class TestReplica implements ReadAdmission {
@@ -57,18 +58,37 @@ final class TestReplica implements ReadAdmission {
 
     private final FakeLog log;
     private final VectorStoreFactory factory;
+    private final NodeContext context;
+    /** The replicas of this node by their IDs. */
+    private final Map<Long, TestReplica> localReplicas;
+
     private long startVersion;
 
     TestReplica(SimulatedNode node, long replicaId, FakeLog log, Embedder embedder) {
+        this(node, replicaId, log, embedder, null);
+    }
+
+    /** Unless {@code host} is null, the replica shares its node. */
+    TestReplica(SimulatedNode node, long replicaId, FakeLog log, Embedder embedder, @Nullable TestReplica host) {
         this.node = node;
         this.log = log;
-        NodeContext context = NodeContext.createContext(
-                node, NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(), List.of(FakeLog.ADDRESS));
-        factory = new VectorStoreFactory(context, new TreeMap<>(Map.of(EmbedderNames.DEFAULT, embedder)));
-        factory.registerHandlers(node.getTransport(), this);
+        if (host == null) {
+            context = NodeContext.createContext(
+                    node,
+                    NodeDescriptor.newBuilder().setAddress(node.getAddress()).build(),
+                    List.of(FakeLog.ADDRESS));
+            factory = new VectorStoreFactory(context, new TreeMap<>(Map.of(EmbedderNames.DEFAULT, embedder)));
+            factory.registerHandlers(node.getTransport(), this);
+            localReplicas = new TreeMap<>();
+        } else {
+            context = host.context;
+            factory = host.factory;
+            localReplicas = host.localReplicas;
+        }
+        localReplicas.put(replicaId, this);
         database = factory.openDatabase(
                 node.getDisk(),
-                "replica",
+                host == null ? "replica" : "replica" + replicaId,
                 Stream.of(COPIED_TABLES, factory.getLocalTables(), List.of(POSITION))
                         .flatMap(List::stream)
                         .toList());
@@ -162,13 +182,19 @@ final class TestReplica implements ReadAdmission {
     @Override
     public <S extends Store, R> CompletableFuture<R> submitRead(
             Class<S> storeClass, ReadTarget target, ReadOperation<S, R> operation) {
-        return submitPeerRead(storeClass, target.getReplicaId(), open -> operation.readRows(open, handle.freshness));
+        return submitPeerRead(
+                storeClass,
+                target.getReplicaId(),
+                open -> operation.readRows(
+                        open, localReplicas.getOrDefault(target.getReplicaId(), this).handle.freshness));
     }
 
     @Override
     public <S extends Store, R> CompletableFuture<R> submitPeerRead(
             Class<S> storeClass, long replicaId, Function<S, R> read) {
-        return CompletableFuture.supplyAsync(() -> read.apply(storeClass.cast(store)), node.getWorkerExecutor());
+        return CompletableFuture.supplyAsync(
+                () -> read.apply(storeClass.cast(localReplicas.getOrDefault(replicaId, this).store)),
+                node.getWorkerExecutor());
     }
 
     private void applyNextBatch() {

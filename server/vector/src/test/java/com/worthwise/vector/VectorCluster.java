@@ -38,6 +38,7 @@ final class VectorCluster {
     private final Settings settings;
     private final Transport client;
     private final Map<Long, TestReplica> replicas = new TreeMap<>();
+    private final Map<Long, Long> hostIds = new TreeMap<>();
     private long epoch;
 
     VectorCluster(long seed, Settings settings) {
@@ -58,12 +59,21 @@ final class VectorCluster {
         return "vector" + replicaId + ":1";
     }
 
+    /** Makes a later replica share the node of {@code hostId}. */
+    void placeReplica(long replicaId, long hostId) {
+        hostIds.put(replicaId, hostId);
+    }
+
+    private String getNodeAddress(long replicaId) {
+        return getAddress(hostIds.getOrDefault(replicaId, replicaId));
+    }
+
     /** Returns a shard with a new epoch, whose owner is the first replica. */
     ShardDescriptor createShard(KeyRange range, long... replicaIds) {
         ShardDescriptor.Builder shard =
                 ShardDescriptor.newBuilder().setEpoch(++epoch).setRange(range).setOwnerReplicaId(replicaIds[0]);
         for (long replicaId : replicaIds) {
-            shard.addReplicasBuilder().setReplicaId(replicaId).setAddress(getAddress(replicaId));
+            shard.addReplicasBuilder().setReplicaId(replicaId).setAddress(getNodeAddress(replicaId));
         }
         return shard.build();
     }
@@ -73,8 +83,10 @@ final class VectorCluster {
     }
 
     TestReplica startReplica(long replicaId, ShardDescriptor shard) {
-        TestReplica replica =
-                new TestReplica(simulation.startNode(getAddress(replicaId), settings), replicaId, log, embedder);
+        TestReplica host = hostIds.containsKey(replicaId) ? getReplica(hostIds.get(replicaId)) : null;
+        TestReplica replica = host == null
+                ? new TestReplica(simulation.startNode(getAddress(replicaId), settings), replicaId, log, embedder)
+                : new TestReplica(host.node, replicaId, log, embedder, host);
         replica.handle.shard = shard;
         replicas.put(replicaId, replica);
         return replica;
@@ -162,7 +174,7 @@ final class VectorCluster {
     SearchVectorsResponse searchReplica(long replicaId, SearchVectorsRequest.Builder request) {
         request.getTargetBuilder().setReplicaId(replicaId);
         return simulation.waitForResult(client.call(
-                getAddress(replicaId), StoreMethods.SEARCH_VECTORS, request.build(), Duration.ofSeconds(10)));
+                getNodeAddress(replicaId), StoreMethods.SEARCH_VECTORS, request.build(), Duration.ofSeconds(10)));
     }
 
     Freshness readFreshness(long replicaId, String workspaceId) {

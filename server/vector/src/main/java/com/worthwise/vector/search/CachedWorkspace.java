@@ -14,7 +14,7 @@ import com.worthwise.vector.rows.VectorRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +65,12 @@ final class CachedWorkspace {
     private volatile boolean failed;
     private volatile boolean dropped;
 
+    /** The documents that have changed since this object was created. Each change can remove vectors. */
+    private long changeCount;
+    /** Completes when the stored index lacks the vectors that {@link #renewedChangeCount} changes have removed. */
+    private volatile CompletableFuture<?> renewal = CompletableFuture.completedFuture(true);
+
+    private long renewedChangeCount;
     private boolean building;
     private boolean queueScheduled;
     private final GrowthTracker growth = new GrowthTracker();
@@ -82,14 +88,10 @@ final class CachedWorkspace {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
-        persistence = new IndexPersistence(context, replica, codebooks, workspaceKey);
+        persistence = new IndexPersistence(context, replica, codebooks, workspaceKey, this::getChangeCount);
         this.checkpointFiles = checkpointFiles;
         checkpointWriter = new CheckpointWriter(
-                context,
-                replica,
-                checkpointFiles,
-                workspaceKey,
-                () -> Optional.ofNullable(index).ifPresent(this::scheduleDueWork));
+                context, replica, checkpointFiles, workspaceKey, persistence, this::getChangeCount, this::continueWork);
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
     }
@@ -154,8 +156,7 @@ final class CachedWorkspace {
 
     /** Applies the new {@code row} of a document, or its deletion if that is null. */
     void applyDocument(byte[] key, byte @Nullable [] row, List<ChunkHash> addedHashes, PendingAge age) {
-        persistence.recordDocumentChange();
-        checkpointWriter.recordDocumentChange();
+        changeCount++;
         WorkspaceIndex current = index;
         if (current != null) {
             current.applyDocument(key, row, addedHashes, age);
@@ -173,19 +174,34 @@ final class CachedWorkspace {
         }
     }
 
-    /** Returns true if the stored codebook must be deleted because of removed vectors. Another one is then trained. */
-    boolean eraseCodebook() {
-        boolean deleted = persistence.eraseCodebook();
-        WorkspaceIndex current = index;
-        if (current != null) {
-            scheduleDueWork(current);
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    /**
+     * Returns a future that completes, on any thread, when the stored codebook and checkpoint derive from no vector that has been removed
+     * so far, or when the index is dropped.
+     */
+    CompletableFuture<?> renewStoredIndex() {
+        persistence.requireRenewal(changeCount);
+        renewedChangeCount = changeCount;
+        synchronized (cache) {
+            renewal = renewal.isDone() && !dropped ? new CompletableFuture<>() : renewal;
         }
+        continueWork();
+        return renewal;
+    }
+
+    /** Returns true if the stored codebook must be deleted because of the first {@code erasedCount} changes. */
+    boolean eraseCodebook(long erasedCount) {
+        boolean deleted = persistence.eraseCodebook(erasedCount);
+        continueWork();
         return deleted;
     }
 
-    /** Returns true if the checkpoint must be deleted, because of removed vectors or because its codebook is. Another one follows. */
-    boolean eraseCheckpoint(boolean codebookDeleted) {
-        boolean deleted = codebookDeleted || checkpointWriter.mayHoldRemovedEntries();
+    /** The same for the checkpoint, which also goes with its codebook. Another one follows. */
+    boolean eraseCheckpoint(long erasedCount, boolean codebookDeleted) {
+        boolean deleted = codebookDeleted || checkpointWriter.getSavedChangeCount() < erasedCount;
         if (deleted) {
             checkpointWriter.discardCheckpoint();
         }
@@ -211,12 +227,13 @@ final class CachedWorkspace {
             checkpointWriter.cancelPass();
             cache.releaseMemory(reservation);
             dropListener.accept(this);
+            renewal.complete(null);
             releaseBuild();
             closeIndex();
         }
     }
 
-    private void refuseIndex() {
+    void refuseIndex() {
         refused = true;
         dropIndex();
     }
@@ -372,6 +389,17 @@ final class CachedWorkspace {
         scheduleDueWork(current);
     }
 
+    private void continueWork() {
+        if (Math.min(persistence.getStoredChangeCount(), checkpointWriter.getSavedChangeCount())
+                >= renewedChangeCount) {
+            renewal.complete(null);
+        }
+        WorkspaceIndex current = index;
+        if (current != null) {
+            scheduleDueWork(current);
+        }
+    }
+
     private void scheduleDueWork(WorkspaceIndex current) {
         if (current.getQueuedBytes() > MAX_QUEUED_BYTES) {
             dropIndex();
@@ -396,7 +424,7 @@ final class CachedWorkspace {
         if (building) {
             return;
         }
-        if (persistence.isErased() || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount())) {
+        if (persistence.isRenewalDue() || drifted || !current.getCodebook().suitsEntryCount(statistics.entryCount())) {
             submitBuild(context.rebuildQueue(), builder -> renewCodebook(builder, current));
         } else if (statistics.fragmented()) {
             // The holes can take the memory of the first residual plane.

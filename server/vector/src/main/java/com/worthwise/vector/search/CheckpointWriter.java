@@ -6,8 +6,12 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.store.ReplicaHandle;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +40,8 @@ final class CheckpointWriter {
     private final ReplicaHandle replica;
     private final CheckpointFiles files;
     private final ByteString workspaceKey;
+    private final IndexPersistence persistence;
+    private final LongSupplier changeCounter;
     private final Runnable readinessListener;
     private final AtomicInteger passNumber = new AtomicInteger();
 
@@ -44,18 +50,19 @@ final class CheckpointWriter {
 
     private long unsavedCount;
 
-    /** False only if no document has changed since the start of a pass that completed. */
-    private boolean mayHoldRemovedEntries = true;
+    private long savedChangeCount = IndexPersistence.UNKNOWN_CHANGE_COUNT;
 
-    private long changeCount;
-
-    /** {@code readinessListener} runs when another pass may start. */
+    /** {@code readinessListener} runs when a pass has completed, and when another one may start. */
     CheckpointWriter(
             SearchContext context,
             ReplicaHandle replica,
             CheckpointFiles files,
             ByteString workspaceKey,
+            IndexPersistence persistence,
+            LongSupplier changeCounter,
             Runnable readinessListener) {
+        this.persistence = persistence;
+        this.changeCounter = changeCounter;
         this.context = context;
         this.replica = replica;
         this.files = files;
@@ -67,13 +74,9 @@ final class CheckpointWriter {
         unsavedCount += count;
     }
 
-    void recordDocumentChange() {
-        changeCount++;
-        mayHoldRemovedEntries = true;
-    }
-
-    boolean mayHoldRemovedEntries() {
-        return mayHoldRemovedEntries;
+    /** Returns the number of document changes whose removed entries are in no file. */
+    long getSavedChangeCount() {
+        return savedChangeCount;
     }
 
     /** Call it before the files are deleted or the codebook is replaced. The next pass is then due at once. */
@@ -88,7 +91,7 @@ final class CheckpointWriter {
         passNumber.incrementAndGet();
     }
 
-    /** {@code index} must be loaded, with all entries in the lists of {@code version}, which must be stored. */
+    /** {@code index} must be loaded, with all entries in the lists of {@code version}, which must be storable. */
     void startPassIfDue(WorkspaceIndex index, CodebookVersion version) {
         long entryCount = index.getStatistics().entryCount();
         long maxUnsavedCount =
@@ -102,13 +105,24 @@ final class CheckpointWriter {
             finishPass(number, DELETION_POLL_INTERVAL);
             return;
         }
-        Pass pass = new Pass(number, index, CheckpointPart.listParts(version), unsavedCount, changeCount);
+        Pass pass = new Pass(
+                number, index, version, persistence.getStoredVersion(), unsavedCount, changeCounter.getAsLong());
         unsavedCount = 0;
         writePart(pass, 0, 0);
     }
 
+    /** The files of {@code storedVersion} stay until the pass has written those of {@code version}. */
     private record Pass(
-            int number, WorkspaceIndex index, List<CheckpointPart> parts, long savedCount, long startChangeCount) {}
+            int number,
+            WorkspaceIndex index,
+            CodebookVersion version,
+            @Nullable CodebookVersion storedVersion,
+            long savedCount,
+            long startChangeCount) {
+        List<CheckpointPart> listParts() {
+            return CheckpointPart.listParts(version);
+        }
+    }
 
     private void writePart(Pass pass, int partIndex, long writtenBytes) {
         replica.runInBackground(() -> {
@@ -124,17 +138,41 @@ final class CheckpointWriter {
         if (sizeBytes < 0) {
             unsavedCount += pass.savedCount;
             finishPass(pass.number, RETRY_DELAY);
-        } else if (partIndex < pass.parts.size()) {
+        } else if (partIndex < pass.listParts().size()) {
             replica.getLoop()
                     .schedule(
                             Duration.ofMillis(sizeBytes / BYTES_PER_MILLISECOND),
                             () -> writePart(pass, partIndex, earlierBytes + sizeBytes));
         } else {
-            context.metrics().indexCheckpoints.increment();
-            mayHoldRemovedEntries = changeCount != pass.startChangeCount;
-            finishPass(
-                    pass.number, Duration.ofMillis(PAUSE_FACTOR * (earlierBytes + sizeBytes) / BYTES_PER_MILLISECOND));
+            commitPass(pass, Duration.ofMillis(PAUSE_FACTOR * (earlierBytes + sizeBytes) / BYTES_PER_MILLISECOND));
         }
+    }
+
+    /** Stores the codebook of {@code pass} if that is new, and deletes the files of the previous one once that is durable. */
+    private void commitPass(Pass pass, Duration pause) {
+        boolean newCodebook = persistence.storeCodebook();
+        replica.runInBackground(() -> {
+            if (newCodebook) {
+                replica.getDatabase().flush();
+            }
+            files.deleteOtherFiles(workspaceKey, listNames(pass.version), () -> pass.number != passNumber.get());
+            replica.getLoop().execute(() -> {
+                if (pass.number == passNumber.get()) {
+                    context.metrics().indexCheckpoints.increment();
+                    savedChangeCount = pass.startChangeCount;
+                    finishPass(pass.number, pause);
+                    readinessListener.run();
+                }
+            });
+        });
+    }
+
+    private static List<String> listNames(@Nullable CodebookVersion... versions) {
+        return Stream.of(versions)
+                .filter(Objects::nonNull)
+                .flatMap(version -> CheckpointPart.listParts(version).stream())
+                .map(CheckpointPart::name)
+                .toList();
     }
 
     private void finishPass(int number, Duration pause) {
@@ -149,13 +187,12 @@ final class CheckpointWriter {
     /** Returns the size of the file, or -1. The checkpoint is derived data, so no failure affects the replica. It blocks. */
     private long tryWritePart(Pass pass, int partIndex) {
         BooleanSupplier isCancelled = () -> pass.number != passNumber.get();
-        CheckpointPart part = pass.parts.get(partIndex);
-        List<String> names = pass.parts.stream().map(CheckpointPart::name).toList();
+        CheckpointPart part = pass.listParts().get(partIndex);
         try {
             if (partIndex == 0) {
                 // The removals that precede the pass must not be in it.
                 pass.index.applyQueue();
-                files.deleteOtherFiles(workspaceKey, names, isCancelled);
+                files.deleteOtherFiles(workspaceKey, listNames(pass.version, pass.storedVersion), isCancelled);
             }
             if (!files.disk
                     .getSpace()

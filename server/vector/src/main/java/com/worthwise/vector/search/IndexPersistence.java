@@ -7,34 +7,50 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.GetCodebookResponse;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds or trains the codebook of one index, and stores it for as long as erasure allows. A centroid
  * can equal a removed vector. Methods run on the replica's loop, except for {@link #getVersion}.
+ *
+ * <p>The <i>change count</i> of a codebook is the number of document changes that preceded its sample.
  */
 final class IndexPersistence {
+    /** The change count of what was stored before the index began to count, or came from a peer. */
+    static final long UNKNOWN_CHANGE_COUNT = -1;
+
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final CodebookStore codebooks;
     private final ByteString workspaceKey;
 
-    /** The newest codebook. It is stored if and only if it is storable. */
+    private final LongSupplier changeCounter;
+
+    /** The newest codebook. It replaces a stored one only together with its checkpoint, so that a restart always finds one. */
     private volatile @Nullable CodebookVersion version;
 
-    /** False only if no vector was removed since the newest codebook began to be sampled. */
-    private boolean mayHaveRemovedVectors = true;
+    private long versionChangeCount = UNKNOWN_CHANGE_COUNT;
+    private @Nullable CodebookVersion storedVersion;
+    private long storedChangeCount = UNKNOWN_CHANGE_COUNT;
+    /** That of the codebook in training, or else of the newest. */
+    private long sampledChangeCount = UNKNOWN_CHANGE_COUNT;
+    /** A codebook with a lower change count must be trained again. */
+    private long requiredChangeCount = UNKNOWN_CHANGE_COUNT;
+    /** A codebook with a lower change count must not be stored. */
+    private long erasedChangeCount = UNKNOWN_CHANGE_COUNT;
 
-    /** True if the newest codebook, which may still be in training, may derive from erased vectors. */
-    private boolean erased;
-
-    private boolean training;
-
-    IndexPersistence(SearchContext context, ReplicaHandle replica, CodebookStore codebooks, ByteString workspaceKey) {
+    IndexPersistence(
+            SearchContext context,
+            ReplicaHandle replica,
+            CodebookStore codebooks,
+            ByteString workspaceKey,
+            LongSupplier changeCounter) {
         this.context = context;
         this.replica = replica;
         this.codebooks = codebooks;
         this.workspaceKey = workspaceKey;
+        this.changeCounter = changeCounter;
     }
 
     @Nullable
@@ -42,13 +58,22 @@ final class IndexPersistence {
         return version;
     }
 
-    /** Returns true if an erasure requires another codebook. */
-    boolean isErased() {
-        return erased;
+    @Nullable
+    CodebookVersion getStoredVersion() {
+        return storedVersion;
     }
 
-    void recordDocumentChange() {
-        mayHaveRemovedVectors = true;
+    long getStoredChangeCount() {
+        return storedChangeCount;
+    }
+
+    /** Returns true if an erasure requires another codebook. */
+    boolean isRenewalDue() {
+        return sampledChangeCount < requiredChangeCount;
+    }
+
+    void requireRenewal(long changeCount) {
+        requiredChangeCount = Math.max(requiredChangeCount, changeCount);
     }
 
     /** Uses the stored codebook, else a peer's, else trains one. Each must suit about {@code chunkCount} chunks. */
@@ -57,7 +82,9 @@ final class IndexPersistence {
             if (stored == null) {
                 fetchCodebook(builder, chunkCount, onResult);
             } else {
+                boolean erased = erasedChangeCount > UNKNOWN_CHANGE_COUNT;
                 version = erased ? stored.withIntactAt(CodebookVersion.NOT_STORABLE) : stored;
+                storedVersion = erased ? null : stored;
                 onResult.accept(stored.codebook(), AssignmentSource.NONE);
             }
         });
@@ -65,39 +92,53 @@ final class IndexPersistence {
 
     /** Trains a codebook for {@code growthFactor} times the {@code chunkCount} chunks that the workspace has. */
     void trainCodebook(IndexBuilder builder, long chunkCount, int growthFactor, Consumer<Codebook> onResult) {
-        mayHaveRemovedVectors = false;
-        erased = false;
-        training = true;
+        sampledChangeCount = changeCounter.getAsLong();
         long startMillis = context.clock().getWallClockMillis();
         builder.trainCodebook(
                 new CodebookTrainer(context.codec(), chunkCount, growthFactor),
                 codebook -> builder.computeValue(() -> new CodebookVersion(codebook, startMillis), trained -> {
                     context.metrics().indexTrainings.increment();
-                    training = false;
-                    replaceCodebook(trained, !erased);
+                    replaceCodebook(trained, true);
                     onResult.accept(codebook);
                 }));
     }
 
-    /** Returns true if the stored rows must be deleted because of removed vectors. */
-    boolean eraseCodebook() {
-        erased |= mayHaveRemovedVectors;
+    /** Stores the newest codebook if it is storable and not stored yet, and returns true then. */
+    boolean storeCodebook() {
         CodebookVersion current = version;
-        if (current == null || !current.isStorable()) {
-            return true;
+        if (current == null || !current.isStorable() || current.equals(storedVersion)) {
+            return false;
         }
-        if (erased || training) {
+        codebooks.writeCodebook(workspaceKey, current);
+        storedVersion = current;
+        storedChangeCount = versionChangeCount;
+        return true;
+    }
+
+    /** Returns true if the stored rows must be deleted, because the first {@code changeCount} changes may have removed vectors of theirs. */
+    boolean eraseCodebook(long changeCount) {
+        requireRenewal(changeCount);
+        erasedChangeCount = Math.max(erasedChangeCount, changeCount);
+        CodebookVersion current = version;
+        if (current != null && versionChangeCount < erasedChangeCount) {
             version = current.withIntactAt(CodebookVersion.NOT_STORABLE);
+        }
+        if (storedChangeCount < erasedChangeCount) {
+            storedVersion = null;
+            storedChangeCount = UNKNOWN_CHANGE_COUNT;
             return true;
         }
-        CodebookVersion renewed = current.withIntactAt(context.clock().getWallClockMillis());
-        version = renewed;
-        codebooks.writeHeader(workspaceKey, renewed);
+        if (current != null && current.equals(storedVersion) && storedChangeCount == changeCounter.getAsLong()) {
+            CodebookVersion renewed = current.withIntactAt(context.clock().getWallClockMillis());
+            version = renewed;
+            storedVersion = renewed;
+            codebooks.writeHeader(workspaceKey, renewed);
+        }
         return false;
     }
 
     private void fetchCodebook(IndexBuilder builder, long chunkCount, BiConsumer<Codebook, AssignmentSource> onResult) {
-        new PeerIndexes(replica, context.transport(), workspaceKey)
+        new PeerIndexes(replica, context, workspaceKey)
                 .fetchCodebook((response, source) ->
                         builder.computeValue(() -> parseCodebook(response, chunkCount), fetched -> {
                             if (fetched == null) {
@@ -107,8 +148,7 @@ final class IndexPersistence {
                                         GrowthTracker.estimateFirstGrowthFactor(chunkCount),
                                         trained -> onResult.accept(trained, AssignmentSource.NONE));
                             } else {
-                                replaceCodebook(
-                                        fetched, !erased && fetched.isStorable() && codebooks.acceptsPeerCodebooks());
+                                replaceCodebook(fetched, fetched.isStorable() && codebooks.acceptsPeerCodebooks());
 
                                 onResult.accept(fetched.codebook(), source);
                             }
@@ -116,9 +156,12 @@ final class IndexPersistence {
     }
 
     private void replaceCodebook(CodebookVersion replacement, boolean storable) {
-        version = storable ? replacement : replacement.withIntactAt(CodebookVersion.NOT_STORABLE);
-        if (storable) {
-            codebooks.writeCodebook(workspaceKey, replacement);
+        versionChangeCount = sampledChangeCount;
+        version = storable && versionChangeCount >= erasedChangeCount
+                ? replacement
+                : replacement.withIntactAt(CodebookVersion.NOT_STORABLE);
+        if (storedVersion == null) {
+            storeCodebook();
         }
     }
 

@@ -4,28 +4,37 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcMethod;
-import com.worthwise.runtime.rpc.Transport;
 import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.GetAssignmentsRequest;
 import com.worthwise.vector.message.GetAssignmentsResponse;
 import com.worthwise.vector.message.GetCodebookRequest;
 import com.worthwise.vector.message.GetCodebookResponse;
+import com.worthwise.vector.message.GetIndexStateResponse;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
-/** Fetches the codebook and assignments of one workspace from the source of a split or move, or from another replica. */
-public record PeerIndexes(ReplicaHandle replica, Transport transport, ByteString workspaceKey) {
+/** Asks the source of a split or move, or another replica, about its index of one workspace. */
+public record PeerIndexes(ReplicaHandle replica, SearchContext context, ByteString workspaceKey) {
     public static final RpcMethod<GetCodebookRequest, GetCodebookResponse> GET_CODEBOOK =
             new RpcMethod<>(520, "get_codebook", GetCodebookRequest.parser(), GetCodebookResponse.parser());
     public static final RpcMethod<GetAssignmentsRequest, GetAssignmentsResponse> GET_ASSIGNMENTS =
             new RpcMethod<>(521, "get_assignments", GetAssignmentsRequest.parser(), GetAssignmentsResponse.parser());
 
+    public static final RpcMethod<GetCodebookRequest, GetIndexStateResponse> GET_INDEX_STATE =
+            new RpcMethod<>(522, "get_index_state", GetCodebookRequest.parser(), GetIndexStateResponse.parser());
+
+    static final long NO_PEER = 0;
+
+    private static final int INDEX_STATE_CLUSTER_VERSION = 5;
+    private static final Duration STATE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
     /** After this many consecutive failures, a load assigns its remaining vectors itself. */
@@ -47,12 +56,9 @@ public record PeerIndexes(ReplicaHandle replica, Transport transport, ByteString
             return;
         }
         Replica peer = peers.removeFirst();
-        GetCodebookRequest request = GetCodebookRequest.newBuilder()
-                .setReplicaId(peer.getReplicaId())
-                .setWorkspaceKey(workspaceKey)
-                .build();
+        GetCodebookRequest request = createRequest(peer);
         Futures.handleOnLoop(
-                transport.call(peer.getAddress(), GET_CODEBOOK, request, FETCH_TIMEOUT),
+                context.transport().call(peer.getAddress(), GET_CODEBOOK, request, FETCH_TIMEOUT),
                 replica.getLoop(),
                 response -> {
                     if (response.getCodebook().isEmpty()) {
@@ -62,6 +68,41 @@ public record PeerIndexes(ReplicaHandle replica, Transport transport, ByteString
                     }
                 },
                 _ -> askPeers(peers, onResult));
+    }
+
+    /** Call it on the replica's loop, where {@code onResult} gets the lowest ID of a peer that can search its index, or {@link #NO_PEER}. */
+    void findPeerWithIndex(LongConsumer onResult) {
+        List<Replica> peers = new ArrayList<>(replica.getShard().getReplicasList());
+        peers.removeIf(peer -> peer.getReplicaId() == replica.getReplicaId()
+                || !context.disk().getClusterVersion().isActive(INDEX_STATE_CLUSTER_VERSION));
+        peers.sort(Comparator.comparing(Replica::getReplicaId, Long::compareUnsigned));
+        askIndexStates(peers, onResult);
+    }
+
+    private void askIndexStates(List<Replica> peers, LongConsumer onResult) {
+        if (peers.isEmpty()) {
+            onResult.accept(NO_PEER);
+            return;
+        }
+        Replica peer = peers.removeFirst();
+        Futures.handleOnLoop(
+                context.transport().call(peer.getAddress(), GET_INDEX_STATE, createRequest(peer), STATE_TIMEOUT),
+                replica.getLoop(),
+                response -> {
+                    if (response.getSearchable()) {
+                        onResult.accept(peer.getReplicaId());
+                    } else {
+                        askIndexStates(peers, onResult);
+                    }
+                },
+                _ -> askIndexStates(peers, onResult));
+    }
+
+    private GetCodebookRequest createRequest(Replica peer) {
+        return GetCodebookRequest.newBuilder()
+                .setReplicaId(peer.getReplicaId())
+                .setWorkspaceKey(workspaceKey)
+                .build();
     }
 
     private AssignmentSource createSource(Replica peer, long fingerprint) {
@@ -77,7 +118,7 @@ public record PeerIndexes(ReplicaHandle replica, Transport transport, ByteString
                     .addAllDocumentHashes(handles.documentHashes())
                     .addAllChunkTags(handles.chunkTags())
                     .build();
-            return transport
+            return context.transport()
                     .call(peer.getAddress(), GET_ASSIGNMENTS, request, FETCH_TIMEOUT)
                     .handle((response, failure) -> {
                         if (failure != null) {

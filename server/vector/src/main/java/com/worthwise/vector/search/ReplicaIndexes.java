@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
@@ -14,6 +15,7 @@ import com.worthwise.store.ReplicaHandle;
 import com.worthwise.vector.message.GetAssignmentsRequest;
 import com.worthwise.vector.message.GetAssignmentsResponse;
 import com.worthwise.vector.message.GetCodebookResponse;
+import com.worthwise.vector.message.GetIndexStateResponse;
 import com.worthwise.vector.pending.PendingAge;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
@@ -21,12 +23,17 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,17 +59,34 @@ public final class ReplicaIndexes {
     /** A frequently scanned workspace gets its index early. Otherwise its scans starve a load that an import outruns. */
     private static final int FREQUENT_THRESHOLD_DIVISOR = 8;
 
+    /** From this many times {@code vector.cache_threshold_chunks}, a scan hardly ends within the timeout of a search. */
+    private static final int VERY_LARGE_THRESHOLD_FACTOR = 5;
+    /** An erasure waits for the replacements of the stored indexes for at most {@code erasure.max_delay} divided by this. */
+    private static final int RENEWAL_TIMEOUT_DIVISOR = 32;
+
+    final IndexHandover handover;
     private final FrequentScans frequentScans = new FrequentScans();
     private final SearchContext context;
     private final ReplicaHandle replica;
     private final Map<ByteString, CachedWorkspace> workspaces = new ConcurrentHashMap<>();
-    private final Map<ByteString, Long> refusedBytesByWorkspace = new ConcurrentHashMap<>();
+    private final Map<ByteString, Refusal> refusals = new ConcurrentHashMap<>();
+    private final Queue<CompletableFuture<?>> pendingRenewals = new ConcurrentLinkedQueue<>();
     private final CodebookStore codebooks;
     private final CheckpointFiles checkpointFiles;
     private boolean largeWorkspacesFound;
     private boolean closed;
 
-    public ReplicaIndexes(SearchContext context, ReplicaHandle replica) {
+    /** An index that is not in memory. */
+    private record Refusal(long requiredBytes, long chunkCount) {
+        Refusal(CachedWorkspace cached) {
+            this(cached.getRequiredBytes(), cached.getChunkCount());
+        }
+    }
+
+    /** {@code findLocalReplica} returns the indexes of an open replica of this node by its ID. */
+    public ReplicaIndexes(
+            SearchContext context, ReplicaHandle replica, LongFunction<@Nullable ReplicaIndexes> findLocalReplica) {
+        handover = new IndexHandover(context, replica, this, findLocalReplica);
         this.context = context;
         this.replica = replica;
         codebooks = new CodebookStore(replica);
@@ -92,17 +116,94 @@ public final class ReplicaIndexes {
         return areLargeWorkspacesLoaded() ? 0 : context.loadQueue().getStartedStepCount();
     }
 
-    /** A centroid can equal a vector, so this deletes every codebook and checkpoint that may derive from a removed one. */
+    /** Returns true if the workspace's approximate searches must be refused, because only a peer has its index. Thread-safe. */
+    public boolean isLeftToPeer(ByteString workspaceKey) {
+        return handover.isLeftToPeer(workspaceKey);
+    }
+
+    /** Returns true if the target of a split is about to get the memory of its source for an index. */
+    public boolean awaitsMemory() {
+        return handover.awaitsMemory();
+    }
+
+    /** Thread-safe, and it never blocks. */
+    public GetIndexStateResponse readIndexState(ByteString workspaceKey) {
+        StoreReplicaStatus.State state = replica.getState();
+        return GetIndexStateResponse.newBuilder()
+                .setSearchable(findLoadedWorkspace(workspaceKey) != null
+                        && (state == StoreReplicaStatus.State.SERVING
+                                || state == StoreReplicaStatus.State.READY_FOR_CUT_OVER))
+                .build();
+    }
+
+    /** Returns those whose index is loaded, loading or refused. Thread-safe, like the next two methods. */
+    Set<ByteString> listVeryLargeWorkspaces() {
+        long minCount = Math.max(
+                CachedWorkspace.ESSENTIAL_CHUNK_COUNT, (long) VERY_LARGE_THRESHOLD_FACTOR * context.cacheThreshold());
+        Map<ByteString, Long> chunkCounts = new TreeMap<>(Keys::compareKeys);
+        workspaces.forEach((key, cached) -> chunkCounts.put(key, cached.getChunkCount()));
+        refusals.forEach((key, refusal) -> chunkCounts.put(key, refusal.chunkCount));
+        chunkCounts.values().removeIf(count -> count < minCount);
+        return chunkCounts.keySet();
+    }
+
+    boolean hasWorkspaces() {
+        return !workspaces.isEmpty() || !refusals.isEmpty();
+    }
+
+    boolean isRefused(ByteString workspaceKey) {
+        return refusals.containsKey(workspaceKey);
+    }
+
+    void releaseIndex(ByteString workspaceKey) {
+        CachedWorkspace cached = workspaces.get(workspaceKey);
+        if (cached != null) {
+            cached.refuseIndex();
+        }
+    }
+
+    /**
+     * A centroid can equal a vector, so this deletes every codebook and checkpoint that may derive from a removed one. It first waits
+     * for their replacements, without which a restart would have to build the indexes again.
+     */
     public CompletableFuture<?> eraseDerivedData() {
         codebooks.recordErasure();
+        Set<ByteString> storedKeys = codebooks.readHeaders().keySet();
+        Map<CachedWorkspace, Long> changeCounts = new HashMap<>();
+        List<CompletableFuture<?>> renewals = new ArrayList<>();
+        workspaces.forEach((workspaceKey, cached) -> {
+            changeCounts.put(cached, cached.getChangeCount());
+            CompletableFuture<?> renewal = cached.renewStoredIndex();
+            if (storedKeys.contains(workspaceKey) && !renewal.isDone()) {
+                renewals.add(renewal);
+            }
+        });
+        if (renewals.isEmpty()) {
+            return deleteOutdatedIndexes(changeCounts);
+        }
+        CompletableFuture<Boolean> renewed = new CompletableFuture<>();
+        pendingRenewals.add(renewed);
+        Runnable endWait = () -> {
+            pendingRenewals.remove(renewed);
+            renewed.complete(true);
+        };
+        replica.getLoop().schedule(context.maxErasureDelay().dividedBy(RENEWAL_TIMEOUT_DIVISOR), endWait);
+        CompletableFuture.allOf(renewals.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> replica.getLoop().execute(endWait));
+        return renewed.thenCompose(_ -> deleteOutdatedIndexes(changeCounts));
+    }
+
+    /** {@code changeCounts} are those at the start of the erasure.  An index without one was created later. */
+    private CompletableFuture<?> deleteOutdatedIndexes(Map<CachedWorkspace, Long> changeCounts) {
         Set<ByteString> deletedKeys = codebooks.readHeaders().keySet();
         Set<ByteString> retainedCheckpointKeys = new HashSet<>();
         workspaces.forEach((workspaceKey, cached) -> {
-            boolean codebookDeleted = cached.eraseCodebook();
+            long changeCount = changeCounts.getOrDefault(cached, 0L);
+            boolean codebookDeleted = cached.eraseCodebook(changeCount);
             if (!codebookDeleted) {
                 deletedKeys.remove(workspaceKey);
             }
-            if (!cached.eraseCheckpoint(codebookDeleted)) {
+            if (!cached.eraseCheckpoint(changeCount, codebookDeleted)) {
                 retainedCheckpointKeys.add(workspaceKey);
             }
         });
@@ -121,9 +222,7 @@ public final class ReplicaIndexes {
                         .filter(CachedWorkspace::isEssential)
                         .mapToLong(CachedWorkspace::getRequiredBytes)
                         .sum()
-                + refusedBytesByWorkspace.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
+                + refusals.values().stream().mapToLong(Refusal::requiredBytes).sum();
     }
 
     /** Links the checkpoints of the indexes into the copy of the database at {@code path}. Thread-safe. */
@@ -209,6 +308,8 @@ public final class ReplicaIndexes {
     /** Releases all indexes, and loads no more. */
     public void close() {
         closed = true;
+        pendingRenewals.forEach(renewal -> renewal.completeExceptionally(new DiskException(
+                DiskException.Kind.CLOSED, "replicaId=" + replica.getReplicaId() + " was closed", null)));
         workspaces.values().forEach(CachedWorkspace::dropIndex);
         checkpointFiles.close();
     }
@@ -217,7 +318,7 @@ public final class ReplicaIndexes {
     public ReadCost estimateSearchCost(ByteString workspaceKey, boolean exact) {
         CachedWorkspace cached = workspaces.get(workspaceKey);
         if (cached == null || !cached.isEssential()) {
-            return refusedBytesByWorkspace.containsKey(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
+            return refusals.containsKey(workspaceKey) ? ReadCost.FULL_SCAN : ReadCost.SHORT_SCAN;
         }
         if (!cached.isLoaded()) {
             return ReadCost.SCAN_DURING_LOAD;
@@ -273,12 +374,13 @@ public final class ReplicaIndexes {
         long maxAgeMillis = (long)
                 (MAX_CODEBOOK_AGE_SHARE * (double) context.maxErasureDelay().toMillis());
         if (codebooks.readHeaders().values().stream().anyMatch(millis -> Math.abs(nowMillis - millis) > maxAgeMillis)) {
-            var _ = eraseDerivedData();
-            replica.getDatabase().eraseObsoleteData().whenComplete((_, failure) -> {
-                if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
-                    replica.reportFailure(diskFailure);
-                }
-            });
+            eraseDerivedData()
+                    .thenCompose(_ -> replica.getDatabase().eraseObsoleteData())
+                    .whenComplete((_, failure) -> {
+                        if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
+                            replica.reportFailure(diskFailure);
+                        }
+                    });
         }
         replica.getLoop()
                 .schedule(
@@ -286,7 +388,7 @@ public final class ReplicaIndexes {
     }
 
     private boolean isLoadable(ByteString workspaceKey) {
-        return !closed && !workspaces.containsKey(workspaceKey) && !refusedBytesByWorkspace.containsKey(workspaceKey);
+        return !closed && !workspaces.containsKey(workspaceKey) && !refusals.containsKey(workspaceKey);
     }
 
     private void startLoad(ByteString workspaceKey, long chunkCount) {
@@ -298,14 +400,13 @@ public final class ReplicaIndexes {
                 workspaceKey,
                 dropped -> handleDrop(workspaceKey, dropped));
         workspaces.put(workspaceKey, cached);
+        handover.schedulePoll();
         cached.startLoad(chunkCount);
     }
 
     /** Called on any thread. */
     private void handleDrop(ByteString workspaceKey, CachedWorkspace cached) {
-        workspaces.remove(workspaceKey, cached);
-        if (cached.hasFailed()
-                && refusedBytesByWorkspace.putIfAbsent(workspaceKey, cached.getRequiredBytes()) == null) {
+        if (cached.hasFailed() && refusals.putIfAbsent(workspaceKey, new Refusal(cached)) == null) {
             replica.getLoop().schedule(FAILURE_RELOAD_DELAY, () -> {
                 // The stored codebook or checkpoint can be the cause.
                 checkpointFiles.deleteCheckpoint(workspaceKey);
@@ -314,24 +415,29 @@ public final class ReplicaIndexes {
             });
         } else if (cached.wasRefused()
                 && cached.isEssential()
-                && refusedBytesByWorkspace.putIfAbsent(workspaceKey, cached.getRequiredBytes()) == null) {
-            LOGGER.warn(
-                    "node.memory or vector.index_cache_size is too small, so searches scan a large workspace from disk:"
-                            + " replicaId={} workspaceKey={}",
-                    replica.getReplicaId(),
-                    KeyRanges.formatKey(workspaceKey));
+                && refusals.putIfAbsent(workspaceKey, new Refusal(cached)) == null) {
+            if (!handover.isReleased(workspaceKey)) {
+                LOGGER.warn(
+                        "node.memory or vector.index_cache_size is too small, so searches scan a large workspace from disk:"
+                                + " replicaId={} workspaceKey={}",
+                        replica.getReplicaId(),
+                        KeyRanges.formatKey(workspaceKey));
+            }
             scheduleReload(workspaceKey, cached.getSize(), 1);
         }
+        // Last, so that a large workspace is always in one of the two maps.
+        workspaces.remove(workspaceKey, cached);
     }
 
     /** A split needs memory twice until its source retires, so a refusal is often brief. */
     private void scheduleReload(ByteString workspaceKey, IndexCache.Size size, int checkCount) {
         replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
-            if (checkCount < MAX_REFUSAL_CHECK_COUNT
-                    && !context.cache().canReserve(IndexCache.Priority.ESSENTIAL, size)) {
+            if (handover.isReleased(workspaceKey)
+                    || (checkCount < MAX_REFUSAL_CHECK_COUNT
+                            && !context.cache().canReserve(IndexCache.Priority.ESSENTIAL, size))) {
                 scheduleReload(workspaceKey, size, checkCount + 1);
             } else {
-                refusedBytesByWorkspace.remove(workspaceKey);
+                refusals.remove(workspaceKey);
                 checkWorkspaceSize(workspaceKey);
             }
         });
