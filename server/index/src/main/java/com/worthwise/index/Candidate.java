@@ -44,9 +44,18 @@ final class Candidate {
         upperBound = estimate + SIGN_MARGIN * standardError;
     }
 
+    /** Creates the candidate of an entry in the primary {@code list}. It has no estimate until it is refined. */
+    Candidate(ResidualScorer scorer, CodeList list, int documentId, int chunkTag) {
+        this(scorer, list, -1, 0, Float.NaN, packHandle(documentId, chunkTag), Float.NaN, 0);
+        handle = packHandle(documentId, chunkTag);
+    }
+
     void readHandle() {
-        handle = (long) list.getDocumentId(position) << Integer.SIZE
-                | Integer.toUnsignedLong(list.getChunkTag(position));
+        handle = packHandle(list.getDocumentId(position), list.getChunkTag(position));
+    }
+
+    private static long packHandle(int documentId, int chunkTag) {
+        return (long) documentId << Integer.SIZE | Integer.toUnsignedLong(chunkTag);
     }
 
     int getDocumentId() {

@@ -34,7 +34,7 @@ final class CandidateCollector {
     private final List<Candidate> leading = new ArrayList<>();
 
     /** Not accepted yet, and not good enough for the sample. */
-    private List<Candidate> deferred = new ArrayList<>();
+    private final List<Candidate> deferred = new ArrayList<>();
 
     /** Distinct entries that pass the filter. */
     private final List<Candidate> accepted = new ArrayList<>();
@@ -128,8 +128,10 @@ final class CandidateCollector {
         return (double) count / sampleCount;
     }
 
-    /** With {@code hasResidualPlanes}, it narrows the bounds of the entries whose signs leave them a chance to be results. */
-    Shortlist createShortlist(boolean hasResidualPlanes) {
+    /**
+     * With {@code hasResidualPlanes}, it narrows the bounds of the entries whose signs leave them a chance to be results.
+     * The list also has {@code namedCandidates}, which must pass the filter. */
+    Shortlist createShortlist(boolean hasResidualPlanes, List<Candidate> namedCandidates) {
         float expectedMinScore = resultEstimates.getMinScore();
         acceptDeferred(hasResidualPlanes ? expectedMinScore : Float.NEGATIVE_INFINITY);
         List<Candidate> unrefined = new ArrayList<>();
@@ -148,6 +150,7 @@ final class CandidateCollector {
             promisingCount += promising.size();
             expectedMinScore = estimates.getMinScore();
         }
+        addNamedCandidates(namedCandidates);
         sortAndTruncate();
         int[] documentIds = new int[accepted.size()];
         int[] chunkTags = new int[documentIds.length];
@@ -173,6 +176,13 @@ final class CandidateCollector {
                 promisingCount);
     }
 
+    /** One that the scan has found is added only if it was too far below the results to be accepted. */
+    private void addNamedCandidates(List<Candidate> namedCandidates) {
+        namedCandidates.removeIf(candidate -> !acceptedHandles.add(candidate.handle));
+        ResidualScorer.refineCandidates(namedCandidates);
+        accepted.addAll(namedCandidates);
+    }
+
     private static void refineCandidates(List<Candidate> candidates, TopScores estimates, TopScores lowerBounds) {
         ResidualScorer.refineCandidates(candidates);
         for (Candidate candidate : candidates) {
@@ -182,12 +192,20 @@ final class CandidateCollector {
     }
 
     private void acceptDeferred(float minBound) {
-        List<Candidate> remaining = new ArrayList<>();
-        List<Candidate> selected = selectCandidates(deferred, minBound, remaining);
-        deferred = remaining;
-        selected.removeIf(candidate -> candidate.estimate
-                        + (candidate.upperBound - candidate.estimate) * (COLLECTION_MARGIN / Candidate.SIGN_MARGIN)
-                < getMinBound());
+        List<Candidate> selected = new ArrayList<>();
+        int remainingCount = 0;
+        for (Candidate candidate : deferred) {
+            float margin = (candidate.upperBound - candidate.estimate) * (COLLECTION_MARGIN / Candidate.SIGN_MARGIN);
+            if (candidate.estimate + margin < getMinBound()) {
+                continue;
+            }
+            if (candidate.upperBound >= minBound) {
+                selected.add(candidate);
+            } else {
+                deferred.set(remainingCount++, candidate);
+            }
+        }
+        deferred.subList(remainingCount, deferred.size()).clear();
         readHandles(selected);
         selected.forEach(this::tryAccept);
     }

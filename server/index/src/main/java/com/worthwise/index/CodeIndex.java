@@ -28,6 +28,7 @@ public final class CodeIndex implements AutoCloseable {
     public static final int NO_ASSIGNMENT = -1;
 
     private static final long[] NO_ENTRIES = {};
+    private static final int[] NO_IDS = {};
     private static final int GENERATION_SHIFT = 30;
 
     /** In place of a generation, it marks an entry that has no posting yet. */
@@ -285,38 +286,81 @@ public final class CodeIndex implements AutoCloseable {
 
     /** Returns the entries of {@code documents} that may be among the {@code resultCount} nearest to {@code query}. */
     public Shortlist findCandidates(QueryVector query, int resultCount, DocumentSet documents, ScanOptions options) {
+        return findCandidates(query, resultCount, documents, options, NO_IDS, NO_IDS);
+    }
+
+    /** The same, and also those entries of {@code documents} that the parallel arrays name, wherever they are. */
+    public Shortlist findCandidates(
+            QueryVector query,
+            int resultCount,
+            DocumentSet documents,
+            ScanOptions options,
+            int[] documentIds,
+            int[] chunkTags) {
         try {
-            return searchFiles(query, resultCount, documents, options);
+            return searchFiles(query, resultCount, documents, options, documentIds, chunkTags);
         } finally {
             // An unreachable file frees its lists.
             Reference.reachabilityFence(this);
         }
     }
 
-    private Shortlist searchFiles(QueryVector query, int resultCount, DocumentSet documents, ScanOptions options) {
+    private Shortlist searchFiles(
+            QueryVector query,
+            int resultCount,
+            DocumentSet documents,
+            ScanOptions options,
+            int[] documentIds,
+            int[] chunkTags) {
         CandidateCollector collector =
                 new CandidateCollector(documents, resultCount, StopRule.computeSampleCount(options.workspaceShare()));
+        List<Candidate> namedCandidates = new ArrayList<>();
         // The previous codebook's file comes first. Results from the other would hide the topics that this codebook
         // does not know.
         for (int fileGeneration : new int[] {1 - generation, generation}) {
             if (files[fileGeneration] != null && getFile(fileGeneration).getEntryCount() > 0) {
-                searchFile(fileGeneration, query, documents, options, collector);
+                InvertedFile file = getFile(fileGeneration);
+                ResidualScorer scorer = new ResidualScorer(
+                        file,
+                        CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
+                        (documentId, chunkTag) ->
+                                (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
+                searchFile(fileGeneration, scorer, documents, options, collector);
+                namedCandidates.addAll(findEntries(fileGeneration, scorer, documents, documentIds, chunkTags));
             }
         }
-        return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0);
+        return collector.createShortlist(getFile(generation).getResidualPlaneCount() > 0, namedCandidates);
+    }
+
+    /** Returns a candidate without an estimate for each named entry that is in one file and in {@code documents}. */
+    private List<Candidate> findEntries(
+            int fileGeneration, ResidualScorer scorer, DocumentSet documents, int[] documentIds, int[] chunkTags) {
+        // This short loop lets the cache misses of many documents overlap.
+        for (int documentId : documentIds) {
+            scorer.prefetcher.consumeValue(getEntries(documentId).length);
+        }
+        List<Candidate> candidates = new ArrayList<>(documentIds.length);
+        for (int index = 0; index < documentIds.length; index++) {
+            long[] entries = getEntries(documentIds[index]);
+            int entryIndex = findEntry(entries, chunkTags[index]);
+            if (entryIndex >= 0
+                    && getGeneration(entries[entryIndex]) == fileGeneration
+                    && documents.containsDocument(documentIds[index])) {
+                CodeList list =
+                        getFile(fileGeneration).getList(InvertedFile.getPrimaryId((int) entries[entryIndex]), false);
+                candidates.add(new Candidate(scorer, list, documentIds[index], chunkTags[index]));
+            }
+        }
+        return candidates;
     }
 
     private void searchFile(
             int fileGeneration,
-            QueryVector query,
+            ResidualScorer scorer,
             DocumentSet documents,
             ScanOptions options,
             CandidateCollector collector) {
         InvertedFile file = getFile(fileGeneration);
-        ResidualScorer scorer = new ResidualScorer(
-                file,
-                CenteredVector.centerVector(query.getPlanes(), file.codebook.meanDirection),
-                (documentId, chunkTag) -> (int) getEntries(documentId)[findEntry(getEntries(documentId), chunkTag)]);
         boolean exhaustive = getEntryCount() < probingThreshold * options.workspaceShare();
         double sampleShare = fileGeneration == generation ? (double) file.getEntryCount() / getEntryCount() : 1;
         int matchCount = documents.countDocuments();

@@ -2,6 +2,7 @@ package com.worthwise.index;
 
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the scores of one query in one file from the signs and the {@link ResidualPlanes} of primary postings. */
 final class ResidualScorer {
@@ -14,7 +15,7 @@ final class ResidualScorer {
     private static final int BATCH_SIZE = 16;
 
     /** By the number of planes after the signs: the variance of the quantizer, relative to that of a coordinate. */
-    private static final float[] VARIANCES = {0, 0.143f, 0.041f};
+    private static final float[] VARIANCES = {0.571f, 0.143f, 0.041f};
 
     /** The variance of the difference between a plain and a refined full code, and of the query's planes. */
     private static final float BASE_VARIANCE = 0.005f;
@@ -25,7 +26,10 @@ final class ResidualScorer {
 
     private final InvertedFile file;
     private final IntBinaryOperator assignmentLookup;
-    private final VectorCodec.CodeScorer[] scorers = new VectorCodec.CodeScorer[CodeIndex.MAX_RESIDUAL_PLANE_COUNT];
+    private final BitPlanes queryPlanes;
+    /** By the number of planes after the signs, or null until it is needed. */
+    private final VectorCodec.@Nullable CodeScorer[] scorers = new VectorCodec.CodeScorer[ResidualCode.MAX_PLANE_COUNT];
+
     private final float inverseDimensionRoot;
     private final byte[] code;
     private boolean wideMargins;
@@ -35,13 +39,10 @@ final class ResidualScorer {
         this.file = file;
         this.query = query;
         this.assignmentLookup = assignmentLookup;
-        BitPlanes planes = BitPlanes.quantizeVector(query.remainder(), QUERY_PLANE_COUNT);
-        centroidScorer = file.codebook.centroids.createScorer(planes);
-        for (int plane = 0; plane < scorers.length; plane++) {
-            scorers[plane] = file.codebook.codec.createScorer(planes, plane + 2);
-        }
+        queryPlanes = BitPlanes.quantizeVector(query.remainder(), QUERY_PLANE_COUNT);
+        centroidScorer = file.codebook.centroids.createScorer(queryPlanes);
         inverseDimensionRoot = (float) (1 / Math.sqrt(query.remainder().length));
-        code = new byte[ResidualCode.MAX_PLANE_COUNT * planes.getWordsPerPlane() * Long.BYTES];
+        code = new byte[ResidualCode.MAX_PLANE_COUNT * queryPlanes.getWordsPerPlane() * Long.BYTES];
     }
 
     /** Returns the factor of the margins of the search, except that of a head. */
@@ -64,7 +65,7 @@ final class ResidualScorer {
                         < file.codebook.calibration.getNovelCosine();
     }
 
-    /** Replaces the estimate and the bound of each candidate that has residual planes. Their handles must have been read. */
+    /** Replaces the estimate and the bound of each candidate that has residual planes or no estimate. Their handles must have been read. */
     static void refineCandidates(List<Candidate> candidates) {
         // Each step is a loop of its own, so that the cache misses of a batch overlap.
         for (int start = 0; start < candidates.size(); start += BATCH_SIZE) {
@@ -103,19 +104,18 @@ final class ResidualScorer {
         CodeList list = candidate.list;
         ResidualPlanes planes = list.getResidualPlanes();
         int planeCount = planes == null ? 0 : planes.readPlanes(candidate.position, code);
-        if (planes == null || planeCount == 0) {
+        if (planeCount == 0 && !Float.isNaN(candidate.estimate)) {
             return;
         }
         list.copySigns(candidate.position, code);
         long signWeights = list.getWeights(candidate.position);
-        long weights = planes.getWeights(planeCount - 1, candidate.position);
+        long weights =
+                planes == null || planeCount == 0 ? signWeights : planes.getWeights(planeCount - 1, candidate.position);
         float centroidScore = Float.isNaN(candidate.centroidScore)
                 ? file.codebook.centroids.scoreCentroid(centroidScorer, list.centroidId)
                 : candidate.centroidScore;
         float remainderScore = Posting.getCentroidWeight(weights) * centroidScore
-                + Posting.getSignWeight(weights)
-                        * scorers[planeCount - 1].computeProduct(code, 0)
-                        * inverseDimensionRoot;
+                + Posting.getSignWeight(weights) * getScorer(planeCount).computeProduct(code, 0) * inverseDimensionRoot;
         float score = Posting.getMeanWeight(signWeights) * query.meanProjection() + remainderScore * query.length();
         // The weight of Gaussian signs is the length of the residual times sqrt(pi / 2).
         float signWeight = Posting.getSignWeight(signWeights) / Posting.WEIGHT_UNIT;
@@ -127,6 +127,19 @@ final class ResidualScorer {
                 + BASE_VARIANCE;
         candidate.estimate = score / Posting.WEIGHT_UNIT;
         candidate.upperBound = candidate.estimate
-                + MARGIN * getMarginFactor() * query.length() * inverseDimensionRoot * (float) Math.sqrt(variance);
+                + (planeCount == 0 ? Candidate.SIGN_MARGIN : MARGIN)
+                        * getMarginFactor()
+                        * query.length()
+                        * inverseDimensionRoot
+                        * (float) Math.sqrt(variance);
+    }
+
+    private VectorCodec.CodeScorer getScorer(int planeCount) {
+        VectorCodec.CodeScorer scorer = scorers[planeCount];
+        if (scorer == null) {
+            scorer = file.codebook.codec.createScorer(queryPlanes, planeCount + 1);
+            scorers[planeCount] = scorer;
+        }
+        return scorer;
     }
 }

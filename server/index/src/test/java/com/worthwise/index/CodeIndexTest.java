@@ -89,6 +89,48 @@ class CodeIndexTest {
         assertThat(all.documentIds()).hasSize(ENTRY_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void namedEntriesThatPassTheFilterAreEstimatedInBothFilesOfARebuild(int planeCount) {
+        index.setResidualPlaneCount(planeCount);
+        addEntries(5000, () -> generator.createTopical(0, 100));
+        finishMaintenance();
+        startRebuild();
+        moveEntries(entryId -> entryId % 3 == 0);
+        removeEntry(2);
+        DocumentSet documents = new DocumentSet(nextEntryId);
+        IntStream.range(1, nextEntryId).filter(entryId -> entryId % 2 == 0).forEach(documents::addDocument);
+        int[] namedIds = IntStream.rangeClosed(0, 400).toArray();
+        float[] query = entries.get(4).vector;
+
+        Shortlist shortlist = index.findCandidates(
+                codec.prepareQuery(query),
+                10,
+                documents,
+                new ScanOptions(1, true),
+                namedIds,
+                IntStream.of(namedIds).map(entryId -> -entryId).toArray());
+
+        assertThat(shortlist.documentIds())
+                .doesNotHaveDuplicates()
+                .contains(IntStream.rangeClosed(2, 200).map(half -> 2 * half).toArray());
+        int exceededCount = 0;
+        for (int rank = 0; rank < shortlist.documentIds().length; rank++) {
+            int entryId = shortlist.documentIds()[rank];
+            assertThat(documents.containsDocument(entryId)).isTrue();
+            float error = Math.abs(TestVectors.computeInnerProduct(query, entries.get(entryId).vector)
+                    - shortlist.estimates()[rank]);
+            exceededCount += entryId <= 400
+                            && error
+                                    > 2
+                                            * (shortlist.upperBounds()[rank]
+                                                    - shortlist.estimates()[rank])
+                    ? 1
+                    : 0;
+        }
+        assertThat(exceededCount).isLessThan(10);
+    }
+
     @Test
     void compactionBetweenChangesKeepsEveryEntry() {
         index.setResidualPlaneCount(1);

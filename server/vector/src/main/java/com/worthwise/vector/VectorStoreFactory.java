@@ -17,6 +17,7 @@ import com.worthwise.protocol.message.Freshness;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.KeywordChunks;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
@@ -379,6 +380,11 @@ public final class VectorStoreFactory implements StoreFactory {
     }
 
     private static void validateSearch(SearchVectorsRequest request) {
+        KeywordChunks keywords = request.getKeywordChunks();
+        if (keywords.getDocumentHashesCount() != keywords.getScoresCount()
+                || keywords.getChunkTagsCount() != keywords.getScoresCount()) {
+            throw new RpcException(RpcStatus.REJECTED, "the lists of keywordChunks differ in length");
+        }
         int candidateCount = request.getCandidateCount();
         if (candidateCount < 0 || candidateCount > MAX_CANDIDATE_COUNT) {
             throw new RpcException(

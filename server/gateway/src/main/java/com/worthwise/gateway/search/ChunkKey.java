@@ -12,12 +12,14 @@ record ChunkKey(long handle, ByteString documentKey, ByteString chunkHash) {
         return new ChunkKey(computeHandle(candidate), candidate.getDocumentKey(), candidate.getChunkHash());
     }
 
-    /** The title of a document without chunks has an empty hash, and gets the tag 0. */
     static long computeHandle(Candidate candidate) {
+        return combineHandle(Keys.getDocumentHash(candidate.getDocumentKey()), getChunkTag(candidate));
+    }
+
+    /** The title of a document without chunks has an empty hash, and gets the tag 0. */
+    static int getChunkTag(Candidate candidate) {
         ByteString chunkHash = candidate.getChunkHash();
-        return combineHandle(
-                Keys.getDocumentHash(candidate.getDocumentKey()),
-                chunkHash.isEmpty() ? 0 : ChunkHash.fromBytes(chunkHash).getTag());
+        return chunkHash.isEmpty() ? 0 : ChunkHash.fromBytes(chunkHash).getTag();
     }
 
     /** Returns the handle by which a vector shard names a chunk, in 64 bits. */

@@ -1,7 +1,9 @@
 package com.worthwise.gateway.search;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Candidate;
+import com.worthwise.protocol.message.KeywordChunks;
 import com.worthwise.protocol.message.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -227,12 +229,13 @@ final class FusedRanking implements Ranking {
         return keywords.ranking.start(roundSize, roundSize + 1);
     }
 
-    /** The vectors of a divided workspace cost most of a search, and hardly change its hits if {@code count} keyword candidates are strong. */
+    /** The vectors of a large workspace cost most of a search, and hardly change its hits if {@code count} keyword candidates are strong. */
     private CompletableFuture<?> startVectorsAfterKeywords(
             int count, List<ScaledCandidate> keywordCandidates, VectorEstimates knownScores) {
         boolean reduced = keywordCandidates.size() >= count
                 && keywordCandidates.get(count - 1).score >= MIN_STRONG_KEYWORD_SCORE * vectors.weight;
         knownScores.planScan(roundSize, reduced);
+        knownScores.setKeywordChunks(describeKeywordChunks(count, keywordCandidates));
         return vectors.ranking
                 .start(reduced ? Math.ceilDiv(count, REDUCED_CANDIDATE_DIVISOR) : count)
                 .thenCompose(_ -> {
@@ -242,6 +245,16 @@ final class FusedRanking implements Ranking {
                     }
                     return readVectorsAndFuse(startNextRound(), keywordCandidates);
                 });
+    }
+
+    private KeywordChunks describeKeywordChunks(int hitCount, List<ScaledCandidate> keywordCandidates) {
+        KeywordChunks.Builder chunks = KeywordChunks.newBuilder().setHitCount(hitCount);
+        for (ScaledCandidate scaled : keywordCandidates) {
+            chunks.addDocumentHashes(Keys.getDocumentHash(scaled.candidate.getDocumentKey()))
+                    .addChunkTags(ChunkKey.getChunkTag(scaled.candidate))
+                    .addScores(scaled.score / vectors.weight);
+        }
+        return chunks.build();
     }
 
     /** Returns the size of the round. */

@@ -12,6 +12,7 @@ final class SearchHistory {
     private static final long ESTIMATE_LIFETIME_MILLIS = 30_000;
 
     private final SequencedMap<ByteString, Long> refusalMillisByWorkspace = new LinkedHashMap<>();
+    private final SequencedMap<ByteString, Long> largeIndexMillisByWorkspace = new LinkedHashMap<>();
     private final SequencedMap<SearchKind, Estimate> estimatesByKind = new LinkedHashMap<>();
 
     /** Searches that are expected to need the same memory. */
@@ -26,6 +27,16 @@ final class SearchHistory {
 
     synchronized boolean hasRefusalSince(ByteString workspaceKey, long startMillis) {
         return refusalMillisByWorkspace.getOrDefault(workspaceKey, Long.MIN_VALUE) >= startMillis;
+    }
+
+    /** Records that the index of a large workspace has answered a search. */
+    synchronized void recordLargeIndex(ByteString workspaceKey, long nowMillis) {
+        putEntry(largeIndexMillisByWorkspace, workspaceKey, nowMillis);
+    }
+
+    synchronized boolean hasLargeIndex(ByteString workspaceKey, long nowMillis) {
+        return largeIndexMillisByWorkspace.getOrDefault(workspaceKey, Long.MIN_VALUE)
+                > nowMillis - ESTIMATE_LIFETIME_MILLIS;
     }
 
     /** Records what a complete search was charged, with its response. */

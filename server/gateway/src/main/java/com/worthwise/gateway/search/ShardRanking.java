@@ -120,9 +120,14 @@ final class ShardRanking implements Ranking {
         return List.of(this);
     }
 
-    /** Returns true if the workspace has several shards, and no scan waits for {@code min_version} until the deadline. */
+    /** Returns true if the workspace has several shards or a large index, and no scan waits for {@code min_version} until the deadline. */
     boolean isWorthDelaying() {
-        return shards.size() > 1 && query.getMinVersion() == 0;
+        return query.getMinVersion() == 0
+                && (shards.size() > 1
+                        || plan.context()
+                                .history()
+                                .hasLargeIndex(
+                                        plan.workspaceKey(), plan.context().getNowMillis()));
     }
 
     Role getStore() {

@@ -2,9 +2,11 @@ package com.worthwise.gateway.search;
 
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.EstimatedChunks;
+import com.worthwise.protocol.message.KeywordChunks;
 import com.worthwise.protocol.message.SearchVectorsResponse;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The vector scores that a hybrid search knows: those of the shards' candidates, and estimates for the next best chunks, which cost no
@@ -19,11 +21,21 @@ final class VectorEstimates {
     private boolean hasEstimates;
     private int requiredCount;
     private boolean scanReduced;
+    private @Nullable KeywordChunks keywordChunks;
 
     /** Makes the first scan estimate the best {@code count} chunks, and lets it miss some of them if {@code reduced}. */
     synchronized void planScan(int count, boolean reduced) {
         requiredCount = count;
         scanReduced = reduced;
+    }
+
+    /** Names the chunks that a reduced scan must not miss. */
+    synchronized void setKeywordChunks(KeywordChunks chunks) {
+        keywordChunks = chunks;
+    }
+
+    synchronized @Nullable KeywordChunks getKeywordChunks() {
+        return keywordChunks;
     }
 
     synchronized int getRequiredCount() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Candidate;
 import com.worthwise.protocol.message.DeferredChunks;
+import com.worthwise.protocol.message.KeywordChunks;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.protocol.message.SearchVectorsResponse;
@@ -23,6 +24,8 @@ record VectorScanner(
         SearchQuery query,
         SearchVectorsRequest template,
         @Nullable VectorEstimates estimates) implements ShardScanner {
+    private static final int KEYWORD_CHUNKS_CLUSTER_VERSION = 5;
+
     /** Every shard of {@code plan} then has the model that has embedded the query. */
     VectorScanner {
         Objects.requireNonNull(query.getModel()).requireSameEmbedder(plan);
@@ -101,15 +104,24 @@ record VectorScanner(
             double workspaceShare,
             long deadlineMillis) {
         plan.notifyStandbys(shard);
-        return readShard(
-                shard,
-                template.toBuilder()
-                        .setCandidateCount(candidateCount)
-                        .setEstimateCount(estimateCount)
-                        .setReducedScan(estimateCount > 0 && estimates != null && estimates.isScanReduced())
-                        .addAllExcludedDocumentKeys(excludedKeys)
-                        .setWorkspaceShare((float) workspaceShare),
-                deadlineMillis);
+        SearchVectorsRequest.Builder request = template.toBuilder()
+                .setCandidateCount(candidateCount)
+                .setEstimateCount(estimateCount)
+                .setReducedScan(estimateCount > 0 && estimates != null && estimates.isScanReduced())
+                .addAllExcludedDocumentKeys(excludedKeys)
+                .setWorkspaceShare((float) workspaceShare);
+        KeywordChunks keywordChunks = estimates == null ? null : estimates.getKeywordChunks();
+        if (request.getReducedScan() && keywordChunks != null && canNameKeywordChunks()) {
+            request.setKeywordChunks(
+                    workspaceShare == 0
+                            ? keywordChunks
+                            : keywordChunks.toBuilder().clearHitCount().build());
+        }
+        return readShard(shard, request, deadlineMillis);
+    }
+
+    private boolean canNameKeywordChunks() {
+        return plan.context().environment().getDisk().getClusterVersion().isActive(KEYWORD_CHUNKS_CLUSTER_VERSION);
     }
 
     private CompletableFuture<ShardAnswer<Scan>> scoreDeferredChunks(
@@ -151,6 +163,12 @@ record VectorScanner(
         return read.thenApply(answer -> {
             if (answer.response() != null) {
                 estimates.addResponse(answer.response());
+                if (answer.response().getLargeIndex() && canNameKeywordChunks()) {
+                    plan.context()
+                            .history()
+                            .recordLargeIndex(
+                                    plan.workspaceKey(), plan.context().getNowMillis());
+                }
             }
             return answer;
         });

@@ -37,8 +37,8 @@ record IndexWarmUp(SearchContext context, ReplicaHandle replica, ByteString work
         for (int count = 0; count < SEARCH_COUNT && context.clock().getMonotonicMillis() < endMillis; count++) {
             QueryVector query = context.codec().prepareQuery(createVector(random));
             // A random vector is near no list, so only a reduced scan bounds the codes that it reads.
-            WorkspaceIndex.Matches matches =
-                    index.findMatches(query, allDocuments, Set.of(), CANDIDATE_COUNT, new ScanOptions(1, true), 0);
+            WorkspaceIndex.Matches matches = index.findMatches(
+                    query, allDocuments, Set.of(), CANDIDATE_COUNT, new ScanOptions(1, true), new ChunkHandles(), 0);
             if (matches == null) {
                 return;
             }

@@ -236,13 +236,20 @@ final class IndexedDocuments implements ListCodec.Documents {
             IndexFilter filter,
             Set<ByteString> excludedKeys,
             int candidateCount,
-            ScanOptions options) {
+            ScanOptions options,
+            ChunkHandles namedChunks) {
         DocumentSet documents = filter.findDocuments(postings, ids);
         if (!excludedKeys.isEmpty()) {
             documents = documents.copyWithout(
                     excludedKeys.stream().mapToInt(ids::findId).toArray());
         }
-        Shortlist shortlist = codes.findCandidates(query, candidateCount, documents, options);
+        Shortlist shortlist = codes.findCandidates(
+                query,
+                candidateCount,
+                documents,
+                options,
+                ids.findAnyIds(namedChunks.documentHashes().toLongArray()),
+                namedChunks.chunkTags().toIntArray());
         if (!tagsByDocumentId.isEmpty()) {
             Arrays.setAll(
                     shortlist.chunkTags(),

@@ -22,6 +22,7 @@ import com.worthwise.vector.rows.DocumentRow;
 import com.worthwise.vector.rows.StoredChunk;
 import com.worthwise.vector.rows.VectorTables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -54,6 +55,9 @@ public final class VectorSearch implements ScanTarget {
 
     /** The chunks that were offered by handle. Entries that share a handle would each offer all of its chunks. */
     private final Set<Map.Entry<ByteString, ChunkHash>> offeredChunks = new HashSet<>();
+
+    /** The exact scores of the chunks that were read by handle, in a search that needs estimates. */
+    private final Long2DoubleOpenHashMap scoresByHandle = new Long2DoubleOpenHashMap(0);
 
     /** Null until it is needed. An index has postings for the filter. */
     private @Nullable AccessFilter filter;
@@ -110,6 +114,9 @@ public final class VectorSearch implements ScanTarget {
                             new ScanOptions(
                                     request.getWorkspaceShare() > 0 ? request.getWorkspaceShare() : 1,
                                     request.getReducedScan()),
+                            new ChunkHandles(
+                                    new LongArrayList(request.getKeywordChunks().getDocumentHashesList()),
+                                    new IntArrayList(request.getKeywordChunks().getChunkTagsList())),
                             request.getTarget().getMinVersion());
         }
     }
@@ -171,22 +178,18 @@ public final class VectorSearch implements ScanTarget {
         }
         response.setFreshness(matches.queuedAge().limitFreshness(response.getFreshness()));
         rerankMatches(matches, response);
+        if (estimates != null) {
+            offerEstimates(matches, estimates);
+            response.setLargeIndex(cached.getChunkCount() >= context.clusteringThreshold() / 2);
+        }
         cached.recordSearch(matches.shortlist(), getResultCount());
         context.metrics().scannedSignCodes.increment(matches.shortlist().scannedCount());
         return matches.shortlist().complete() && (estimates == null || !candidates.isFull());
     }
 
     private void rerankMatches(WorkspaceIndex.Matches matches, SearchVectorsResponse.Builder response) {
-        Shortlist shortlist = matches.shortlist();
-        if (estimates != null) {
-            for (int rank = 0; rank < shortlist.chunkTags().length; rank++) {
-                estimates.offerChunk(
-                        shortlist.estimates()[rank],
-                        matches.documentHashes()[rank],
-                        shortlist.chunkTags()[rank]);
-            }
-            shortlist = shortlist.limitResults(candidates.getCapacity());
-        }
+        Shortlist shortlist =
+                estimates == null ? matches.shortlist() : matches.shortlist().limitResults(candidates.getCapacity());
         int start = 0;
         int end = shortlist.findBatchEnd(0, candidates.getMinScore());
         if (request.getWorkspaceShare() > 0 && end >= candidates.getCapacity() + MIN_DEFERRED_COUNT) {
@@ -204,8 +207,43 @@ public final class VectorSearch implements ScanTarget {
                 return;
             }
         }
+        if (start == 0 && estimates != null && request.getKeywordChunks().getHitCount() > 0) {
+            scoreBestAndUncertain(matches, end);
+            start = end;
+            end = shortlist.findBatchEnd(start, candidates.getMinScore());
+        }
         for (; start < end; start = end, end = shortlist.findBatchEnd(start, candidates.getMinScore())) {
             scoreBatch(matches.documentHashes(), shortlist.chunkTags(), start, end);
+        }
+    }
+
+    /** Reads the ranks below {@code endRank} in one batch with those that decide the hits of the fusion. */
+    private void scoreBestAndUncertain(WorkspaceIndex.Matches matches, int endRank) {
+        ChunkHandles handles = new ChunkHandles(
+                new LongArrayList(matches.documentHashes(), 0, endRank),
+                new IntArrayList(matches.shortlist().chunkTags(), 0, endRank));
+        IntArrayList ranks =
+                FusionBoundary.listUncertainRanks(request.getKeywordChunks(), matches, request.getEstimateCount());
+        for (int index = 0; index < ranks.size(); index++) {
+            if (ranks.getInt(index) >= endRank) {
+                handles.documentHashes().add(matches.documentHashes()[ranks.getInt(index)]);
+                handles.chunkTags().add(matches.shortlist().chunkTags()[ranks.getInt(index)]);
+            }
+        }
+        scoreChunks(handles);
+    }
+
+    private void offerEstimates(WorkspaceIndex.Matches matches, ScoreEstimates results) {
+        Shortlist shortlist = matches.shortlist();
+        for (int rank = 0; rank < shortlist.chunkTags().length; rank++) {
+            long documentHash = matches.documentHashes()[rank];
+            int chunkTag = shortlist.chunkTags()[rank];
+            results.offerChunk(
+                    (float) scoresByHandle.getOrDefault(
+                            ChunkHandles.hashHandle(documentHash, chunkTag),
+                            shortlist.estimates()[rank]),
+                    documentHash,
+                    chunkTag);
         }
     }
 
@@ -225,6 +263,13 @@ public final class VectorSearch implements ScanTarget {
         LongSet sharedHashes = findSharedDocumentHashes(chunks);
         for (StoredChunk chunk : chunks) {
             float score = query.scoreCode(chunk.code(), 0, chunk.code().length);
+            if (estimates != null) {
+                scoresByHandle.put(
+                        ChunkHandles.hashHandle(
+                                ChunkReader.getDocumentHash(chunk.documentKey()),
+                                chunk.hash().getTag()),
+                        score);
+            }
             if (score >= candidates.getMinScore()
                     && !excludedKeys.contains(chunk.documentKey())
                     && (!sharedHashes.contains(ChunkReader.getDocumentHash(chunk.documentKey()))

@@ -322,7 +322,8 @@ final class WorkspaceIndex {
     }
 
     /**
-     * Returns the handles of the vectors that may be among the best, or null if the index is closed. It first waits to
+     * Returns the handles of the vectors that may be among the best and of the {@code namedChunks} that pass the filter, or null if the
+     * index is closed. It first waits to
      * apply the queue if that holds a change at or below {@code minVersion}.
      */
     @Nullable
@@ -332,9 +333,11 @@ final class WorkspaceIndex {
             Set<ByteString> excludedKeys,
             int candidateCount,
             ScanOptions options,
+            ChunkHandles namedChunks,
             long minVersion) {
         return readIndex(minVersion, queuedAge -> {
-            Shortlist shortlist = documents.findCandidates(query, filter, excludedKeys, candidateCount, options);
+            Shortlist shortlist =
+                    documents.findCandidates(query, filter, excludedKeys, candidateCount, options, namedChunks);
             return new Matches(shortlist, documents.listDocumentHashes(shortlist), queuedAge);
         });
     }

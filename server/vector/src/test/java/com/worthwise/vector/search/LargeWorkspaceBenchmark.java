@@ -306,7 +306,8 @@ public final class LargeWorkspaceBenchmark {
         int candidateCount = topK + 4 + topK / 8;
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         QueryVector vector = codec.prepareQuery(queries[query]);
-        Shortlist shortlist = index.findCandidates(vector, filter.get(), Set.of(), candidateCount, ScanOptions.DEFAULT);
+        Shortlist shortlist = index.findCandidates(
+                vector, filter.get(), Set.of(), candidateCount, ScanOptions.DEFAULT, new ChunkHandles());
         TopChunks results = new TopChunks(candidateCount);
         for (int rank = 0, end; (end = shortlist.findBatchEnd(rank, results.minScore)) > rank; costs.batchCount++) {
             for (; rank < end; rank++, costs.fullCodeCount++) {

@@ -263,6 +263,7 @@ class WorkspaceIndexTest {
                 Set.of(),
                 1,
                 ScanOptions.DEFAULT,
+                new ChunkHandles(),
                 current ? Long.MAX_VALUE : 0);
     }
 

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,16 +24,8 @@ class DividedWorkspaceSimulationTest {
     private static final int SHARD_COUNT = 6;
     private static final int QUERY_COUNT = 30;
 
-    private final SimulatedApi api = new SimulatedApi(
-            1,
-            Map.of(
-                    "vector.cache_threshold_chunks",
-                    "50",
-                    "vector.index_cache_size",
-                    "64MiB",
-                    "storage.memory",
-                    "64KiB"));
-    private final TestWorkspace workspace = api.workspace;
+    private SimulatedApi api = createApi(Map.of());
+    private TestWorkspace workspace = api.workspace;
 
     @Test
     void shardsTogetherReadAboutAsManyFullCodesAsOne() {
@@ -62,6 +55,31 @@ class DividedWorkspaceSimulationTest {
         assertThat(measureHybridRecall(page -> createParagraph(page, 0).substring(0, 60)))
                 .isGreaterThan(0.95);
         assertThat(reductions).contains(true);
+    }
+
+    @Test
+    void hybridSearchOfOneLargeIndexReadsOnlyTheVectorsThatDecideItsHits() {
+        api = createApi(Map.of("vector.clustering_threshold_chunks", "2000"));
+        workspace = api.workspace;
+        writePages(1000);
+        Set<Integer> hitCounts = new HashSet<>();
+        api.dropMessages(message -> {
+            if (message.payload() instanceof SearchVectorsRequest request && request.hasKeywordChunks()) {
+                hitCounts.add(request.getKeywordChunks().getHitCount());
+            }
+            return false;
+        });
+        double previousCount = sumCounter("searches.index_reranks");
+
+        assertThat(measureHybridRecall(page -> createParagraph(page, 0).substring(0, 60)))
+                .isGreaterThan(0.97);
+
+        assertThat(hitCounts).containsExactly(10);
+        // A search that reads all its candidates scores about 30.
+        assertThat((sumCounter("searches.index_reranks") - previousCount) / QUERY_COUNT)
+                .isLessThan(0);
+        assertThat(measureHybridRecall(page -> "unknown" + page + " absent missing"))
+                .isGreaterThan(0.95);
     }
 
     @Test
@@ -125,6 +143,14 @@ class DividedWorkspaceSimulationTest {
         api.simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(startKeys).filteredOn(key -> !Keys.isWorkspaceBoundary(key)).hasSizeGreaterThan(1);
+    }
+
+    private static SimulatedApi createApi(Map<String, String> otherSettings) {
+        Map<String, String> settings = new TreeMap<>(otherSettings);
+        settings.put("vector.cache_threshold_chunks", "50");
+        settings.put("vector.index_cache_size", "64MiB");
+        settings.put("storage.memory", "64KiB");
+        return new SimulatedApi(1, settings);
     }
 
     private void writePages(int pageCount) {
