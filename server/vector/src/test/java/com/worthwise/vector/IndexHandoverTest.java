@@ -27,16 +27,77 @@ class IndexHandoverTest {
                     .with(VectorSettings.INDEX_CACHE_SIZE, "11MiB"));
 
     @BeforeEach
-    void prepareSplit() {
-        int version = ClusterVersion.SUPPORTED.newest();
-        for (long replicaId : List.of(1L, 2L)) {
-            cluster.getReplica(replicaId).node.getDisk().getClusterVersion().raiseVersions(version, version);
-        }
+    void loadSource() {
+        activateClusterVersion(1);
+        activateClusterVersion(2);
         cluster.importDocuments("w", DOCUMENT_COUNT, 8);
         cluster.assertConverged();
         cluster.runFor(5000);
         assertSearchesIndex(1);
         assertSearchesIndex(2);
+    }
+
+    @Test
+    void sourceAndPartHaveAnIndexThroughoutASplit() {
+        prepareSplit();
+        assertSearchesIndex(4);
+        cluster.runFor(40_000);
+        assertSearchesIndex(1);
+        assertSearchesIndex(4);
+        assertRefusesSearch(2);
+        assertRefusesSearch(3);
+
+        for (long replicaId = 1; replicaId <= 4; replicaId++) {
+            TestReplica replica = cluster.getReplica(replicaId);
+            replica.handle.state = replicaId <= 2 ? StoreReplicaStatus.State.RETIRED : StoreReplicaStatus.State.SERVING;
+            cluster.announceShard(replicaId, replica.handle.shard);
+        }
+        cluster.runFor(5000);
+
+        assertSearchesIndex(3);
+        assertSearchesIndex(4);
+    }
+
+    @Test
+    void sourceAnswersAgainOnceItsPeerIsLost() {
+        prepareSplit();
+        assertRefusesSearch(2);
+
+        cluster.getReplica(1).node.kill();
+
+        cluster.runFor(2000);
+        assertThat(cluster.searchReplica(2, createSearch("w", "any", 10)).getCandidatesList())
+                .hasSize(10);
+    }
+
+    @Test
+    void sourceLoadsItsIndexAgainAfterAnAbortedSplit() {
+        prepareSplit();
+        assertRefusesSearch(2);
+        TestReplica target = cluster.getReplica(4);
+
+        target.handle.state = StoreReplicaStatus.State.RETIRED;
+        target.announceChange();
+
+        cluster.runFor(15_000);
+        assertSearchesIndex(2);
+    }
+
+    @Test
+    void sourceThatStillLoadsItsIndexReleasesItDespiteItsLowerId() {
+        cluster.getReplica(1).database.flush();
+        cluster.restartReplica(1);
+        activateClusterVersion(1);
+        cluster.getReplica(1).handle.executorsPaused = true;
+        cluster.runFor(1000);
+
+        prepareSplit();
+
+        assertSearchesIndex(2);
+        assertSearchesIndex(3);
+    }
+
+    private void prepareSplit() {
         ByteString startKey = List.copyOf(cluster.log.liveDocuments.keySet()).get(DOCUMENT_COUNT / 3);
         cluster.placeReplica(3, 1);
         cluster.placeReplica(4, 2);
@@ -59,47 +120,9 @@ class IndexHandoverTest {
         }
     }
 
-    @Test
-    void sourceAndPartHaveAnIndexThroughoutASplit() {
-        assertSearchesIndex(4);
-        cluster.runFor(40_000);
-        assertSearchesIndex(1);
-        assertSearchesIndex(4);
-        assertRefusesSearch(2);
-        assertRefusesSearch(3);
-
-        for (long replicaId = 1; replicaId <= 4; replicaId++) {
-            TestReplica replica = cluster.getReplica(replicaId);
-            replica.handle.state = replicaId <= 2 ? StoreReplicaStatus.State.RETIRED : StoreReplicaStatus.State.SERVING;
-            cluster.announceShard(replicaId, replica.handle.shard);
-        }
-        cluster.runFor(5000);
-
-        assertSearchesIndex(3);
-        assertSearchesIndex(4);
-    }
-
-    @Test
-    void sourceAnswersAgainOnceItsPeerIsLost() {
-        assertRefusesSearch(2);
-
-        cluster.getReplica(1).node.kill();
-
-        cluster.runFor(2000);
-        assertThat(cluster.searchReplica(2, createSearch("w", "any", 10)).getCandidatesList())
-                .hasSize(10);
-    }
-
-    @Test
-    void sourceLoadsItsIndexAgainAfterAnAbortedSplit() {
-        assertRefusesSearch(2);
-        TestReplica target = cluster.getReplica(4);
-
-        target.handle.state = StoreReplicaStatus.State.RETIRED;
-        target.announceChange();
-
-        cluster.runFor(15_000);
-        assertSearchesIndex(2);
+    private void activateClusterVersion(long replicaId) {
+        int version = ClusterVersion.SUPPORTED.newest();
+        cluster.getReplica(replicaId).node.getDisk().getClusterVersion().raiseVersions(version, version);
     }
 
     private void assertSearchesIndex(long replicaId) {

@@ -60,9 +60,10 @@
  * the planes in memory, which set the baseline and raise keyword candidates. They are read only if the join drops more
  * candidates than are spare.
  *
- * <p>A workspace in several vector shards searches its keywords first, unless the search has {@code min_version}. If a
- * vector by itself would need a scaled score of 0.15 to precede the {@code top_k}-th keyword candidate, the shards make
- * reduced scans, and score a quarter as many vectors.
+ * <p>A workspace in several vector shards, or one whose large index has answered this gateway within 30 s, searches its
+ * keywords first, unless the search has {@code min_version}. If a vector by itself would need a scaled score of 0.15 to
+ * precede the {@code top_k}-th keyword candidate, the shards make reduced scans, and score a quarter as many vectors.
+ * They also get the keyword candidates, so that no scan misses one.
  *
  * <h2>Choice of a replica</h2>
  *

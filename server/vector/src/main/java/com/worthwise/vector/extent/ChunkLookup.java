@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.extent.DocumentPresence;
 import com.worthwise.extent.EntryReference;
 import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.file.SectionCache;
 import com.worthwise.protocol.Keys;
@@ -30,8 +31,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One read of live chunks by their {@link ChunkReader} handles, in one workspace. */
-final class ChunkLookup {
-    private final ByteString workspaceKey;
+final class ChunkLookup implements AutoCloseable {
+    /** The workspaces whose sections share a batch of reads. */
+    private static final int MAX_BATCH_LOOKUP_COUNT = 64;
+
+    private final WorkspaceView view;
+    private final List<Segment.ExtentRange> ranges;
 
     // The handles, by ascending unsigned document hash, then by tag.
     private final long[] documentHashes;
@@ -42,16 +47,39 @@ final class ChunkLookup {
     private final Set<EntryReference.Chunk> foundChunks;
 
     /** One for each segment that the lookup reads, or none. */
-    private List<DocumentPresence> presences = List.of();
+    private final List<DocumentPresence> presences;
 
-    /** Sorts and retains the arrays. */
-    ChunkLookup(ByteString workspaceKey, long[] documentHashes, int[] chunkTags) {
-        this.workspaceKey = workspaceKey;
+    // The handles of the current slice.
+    private int sliceStart;
+    private int sliceEnd;
+
+    /**
+     * Reads the buffers and the workspace's newest {@code maxSegmentCount} segments, and sorts and retains the arrays. {@code logRate} is
+     * that of a search, or negative infinity if the records will not be needed again.
+     */
+    ChunkLookup(
+            ExtentContext context,
+            LayerSet layers,
+            ByteString workspaceKey,
+            long[] documentHashes,
+            int[] chunkTags,
+            double logRate,
+            int maxSegmentCount) {
         this.documentHashes = documentHashes;
         this.chunkTags = chunkTags;
         chunks = new ArrayList<>(chunkTags.length);
         foundChunks = HashSet.newHashSet(chunkTags.length);
         it.unimi.dsi.fastutil.Arrays.quickSort(0, chunkTags.length, this::compareHandles, this::swapHandles);
+        LongList distinctHashes = new LongArrayList(documentHashes.length);
+        for (int start = 0; start < documentHashes.length; start = findDocumentEnd(start)) {
+            distinctHashes.add(documentHashes[start]);
+        }
+        view = new WorkspaceView(context, layers, workspaceKey, distinctHashes.toLongArray(), logRate);
+        ranges = view.ranges.subList(0, Math.min(maxSegmentCount, view.ranges.size()));
+        // Only an index has searches that repay the filters.
+        presences = Double.isFinite(logRate)
+                ? ranges.stream().map(Segment.ExtentRange::getPresence).toList()
+                : List.of();
     }
 
     /** Returns the values of {@link VectorRows} for {@code keys} in order, with null for an absent one. */
@@ -68,92 +96,138 @@ final class ChunkLookup {
             }
             values.add(value == null || value.length == 0 ? null : value);
         }
-        unresolvedIndexes.forEach((workspaceKey, indexes) -> {
-            // Followers pull new vectors, which must not cost the reads of their workspace's oldest and largest
-            // extents.
-            for (int maxSegmentCount : new int[] {1, 4, Integer.MAX_VALUE}) {
-                Map<ByteBuffer, byte[]> found = readValuesByKey(
+        // Followers pull new vectors, which must not cost the reads of their workspace's oldest and largest extents.
+        for (int maxSegmentCount : new int[] {1, 4, Integer.MAX_VALUE}) {
+            List<Map.Entry<ByteString, IntList>> workspaces = List.copyOf(unresolvedIndexes.entrySet());
+            for (int start = 0; start < workspaces.size(); start += MAX_BATCH_LOOKUP_COUNT) {
+                resolveKeys(
                         context,
                         layers,
-                        workspaceKey,
-                        indexes.intStream().mapToObj(keys::get).toList(),
-                        maxSegmentCount);
-                indexes.forEach(index -> values.set(index, found.get(ByteBuffer.wrap(keys.get(index)))));
-                indexes.removeIf((int index) -> values.get(index) != null);
-                if (indexes.isEmpty()) {
-                    break;
-                }
+                        workspaces.subList(start, Math.min(workspaces.size(), start + MAX_BATCH_LOOKUP_COUNT)),
+                        maxSegmentCount,
+                        keys,
+                        values);
             }
-        });
-        return values;
-    }
-
-    private static Map<ByteBuffer, byte[]> readValuesByKey(
-            ExtentContext context, LayerSet layers, ByteString workspaceKey, List<byte[]> keys, int maxSegmentCount) {
-        ChunkLookup lookup = new ChunkLookup(
-                workspaceKey,
-                keys.stream()
-                        .mapToLong(key -> ByteBuffer.wrap(key).getLong(workspaceKey.size()))
-                        .toArray(),
-                keys.stream()
-                        .mapToInt(key -> ChunkReader.getChunkTag(VectorRows.getKeyHash(key)))
-                        .toArray());
-        Map<ByteBuffer, byte[]> values = new HashMap<>();
-        for (StoredChunk chunk : lookup.readChunks(context, layers, Double.NEGATIVE_INFINITY, maxSegmentCount)) {
-            values.put(
-                    ByteBuffer.wrap(VectorRows.createKey(chunk.documentKey(), chunk.hash())),
-                    VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
+            unresolvedIndexes.values().removeIf(IntList::isEmpty);
         }
         return values;
     }
 
-    /**
-     * Reads the buffers and the workspace's newest {@code maxSegmentCount} segments. {@code logRate} is that of a search, or
-     * negative infinity if the records will not be needed again.
-     */
-    List<StoredChunk> readChunks(ExtentContext context, LayerSet layers, double logRate, int maxSegmentCount) {
-        LongList distinctHashes = new LongArrayList(documentHashes.length);
-        for (int start = 0; start < documentHashes.length; start = findDocumentEnd(start)) {
-            distinctHashes.add(documentHashes[start]);
-        }
-        try (WorkspaceView view =
-                new WorkspaceView(context, layers, workspaceKey, distinctHashes.toLongArray(), logRate)) {
-            List<Segment.ExtentRange> ranges = view.ranges.subList(0, Math.min(maxSegmentCount, view.ranges.size()));
-            // Only an index has searches that repay the filters.
-            presences = Double.isFinite(logRate)
-                    ? ranges.stream().map(Segment.ExtentRange::getPresence).toList()
-                    : List.of();
-            for (int start = 0; start < documentHashes.length; ) {
-                List<List<Extent>> extentsBySegment = new ArrayList<>();
-                int end = selectExtents(context.cache, ranges, start, extentsBySegment);
-                try (Slice slice = new Slice(view)) {
-                    slice.loadExtents(extentsBySegment, false);
-                    for (VectorSource source : slice.sources) {
-                        int rangeIndex = source.layerIndex - view.bufferedDocuments.size();
-                        if (rangeIndex >= 0 && !presences.isEmpty()) {
-                            presences
-                                    .get(rangeIndex)
-                                    .addExtent(source.getExtent().firstDocumentHash(), source.documents);
-                        }
-                    }
-                    List<Slice.Location> unreadLocations = new ArrayList<>();
-                    for (; start < end; start = findDocumentEnd(start)) {
-                        locateVectors(slice, start, unreadLocations);
-                    }
-                    slice.readVectors(unreadLocations, this::addChunk);
-                    foundChunks.clear();
-                    if (Double.isFinite(logRate)) {
-                        slice.proposeRecords(view.getSizeBytes());
-                    }
+    /** Sets the {@code values} that it finds, and removes from {@code workspaces} the indexes that no further segment can have. */
+    private static void resolveKeys(
+            ExtentContext context,
+            LayerSet layers,
+            List<Map.Entry<ByteString, IntList>> workspaces,
+            int maxSegmentCount,
+            List<byte[]> keys,
+            List<byte @Nullable []> values) {
+        List<ChunkLookup> lookups = new ArrayList<>(workspaces.size());
+        try {
+            for (Map.Entry<ByteString, IntList> workspace : workspaces) {
+                IntList indexes = workspace.getValue();
+                long[] documentHashes = new long[indexes.size()];
+                int[] chunkTags = new int[indexes.size()];
+                for (int index = 0; index < chunkTags.length; index++) {
+                    byte[] key = keys.get(indexes.getInt(index));
+                    documentHashes[index] =
+                            ByteBuffer.wrap(key).getLong(workspace.getKey().size());
+                    chunkTags[index] = ChunkReader.getChunkTag(VectorRows.getKeyHash(key));
                 }
+                lookups.add(new ChunkLookup(
+                        context,
+                        layers,
+                        workspace.getKey(),
+                        documentHashes,
+                        chunkTags,
+                        Double.NEGATIVE_INFINITY,
+                        maxSegmentCount));
             }
+            runLookups(lookups);
+        } finally {
+            lookups.forEach(ChunkLookup::close);
         }
+        Map<ByteBuffer, StoredChunk> chunksByKey = new HashMap<>();
+        for (int index = 0; index < lookups.size(); index++) {
+            ChunkLookup lookup = lookups.get(index);
+            chunksByKey.clear();
+            lookup.chunks.forEach(chunk ->
+                    chunksByKey.put(ByteBuffer.wrap(VectorRows.createKey(chunk.documentKey(), chunk.hash())), chunk));
+            workspaces.get(index).getValue().removeIf((int keyIndex) -> {
+                StoredChunk chunk = chunksByKey.get(ByteBuffer.wrap(keys.get(keyIndex)));
+                if (chunk != null) {
+                    values.set(
+                            keyIndex,
+                            VectorRows.createValue(chunk.hash(), UnsafeByteOperations.unsafeWrap(chunk.code())));
+                }
+                return chunk != null || lookup.ranges.size() == lookup.view.ranges.size();
+            });
+        }
+    }
+
+    List<StoredChunk> readChunks() {
+        runLookups(List.of(this));
         return chunks;
     }
 
+    @Override
+    public void close() {
+        view.close();
+    }
+
+    /** The sections of consecutive {@code lookups}, which must have one context and one rate, share a batch of reads. */
+    private static void runLookups(List<ChunkLookup> lookups) {
+        WorkspaceView firstView = lookups.getFirst().view;
+        List<Slice> slices = new ArrayList<>();
+        for (int start = 0; start < lookups.size(); ) {
+            try (SectionReader reader = new SectionReader(firstView.context, firstView.logRate)) {
+                slices.clear();
+                int end = start;
+                do {
+                    slices.add(lookups.get(end).requestNextSlice(reader));
+                } while (lookups.get(end).sliceEnd == lookups.get(end).chunkTags.length
+                        && ++end < lookups.size()
+                        && reader.getUncachedBytes() < WorkspaceView.MAX_SLICE_BYTES / 4);
+                reader.readRequestedSections();
+                for (int index = 0; index < slices.size(); index++) {
+                    try (Slice slice = slices.get(index)) {
+                        lookups.get(start + index).readSlice(slice);
+                    }
+                }
+                start = end;
+            }
+        }
+    }
+
+    private Slice requestNextSlice(SectionReader reader) {
+        List<List<Extent>> extentsBySegment = new ArrayList<>();
+        sliceStart = sliceEnd;
+        sliceEnd = selectExtents(view.context.cache, sliceStart, extentsBySegment);
+        Slice slice = new Slice(view, reader);
+        slice.requestExtents(extentsBySegment, false);
+        return slice;
+    }
+
+    private void readSlice(Slice slice) {
+        slice.createSources();
+        for (VectorSource source : slice.sources) {
+            int rangeIndex = source.layerIndex - view.bufferedDocuments.size();
+            if (rangeIndex >= 0 && !presences.isEmpty()) {
+                presences.get(rangeIndex).addExtent(source.getExtent().firstDocumentHash(), source.documents);
+            }
+        }
+        List<Slice.Location> unreadLocations = new ArrayList<>();
+        for (int start = sliceStart; start < sliceEnd; start = findDocumentEnd(start)) {
+            locateVectors(slice, start, unreadLocations);
+        }
+        slice.readVectors(unreadLocations, this::addChunk);
+        foundChunks.clear();
+        if (Double.isFinite(view.logRate)) {
+            slice.proposeRecords(view.getSizeBytes());
+        }
+    }
+
     /** Collects the extents of the handles from {@code start} on that fit a slice, and returns their end index. */
-    private int selectExtents(
-            SectionCache cache, List<Segment.ExtentRange> ranges, int start, List<List<Extent>> extentsBySegment) {
+    private int selectExtents(SectionCache cache, int start, List<List<Extent>> extentsBySegment) {
         ranges.forEach(_ -> extentsBySegment.add(new ArrayList<>()));
         long[] lastCoveredHashes = new long[ranges.size()];
         int end = start;

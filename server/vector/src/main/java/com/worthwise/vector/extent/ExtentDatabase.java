@@ -82,11 +82,16 @@ public final class ExtentDatabase extends LayeredDatabase implements ChunkReader
     @Override
     public List<StoredChunk> readChunks(
             ByteString workspaceKey, long[] documentHashes, int[] chunkTags, int startIndex, int endIndex) {
-        return new ChunkLookup(
-                        workspaceKey,
-                        Arrays.copyOfRange(documentHashes, startIndex, endIndex),
-                        Arrays.copyOfRange(chunkTags, startIndex, endIndex))
-                .readChunks(context, layers, context.cache.recordSearch(workspaceKey), Integer.MAX_VALUE);
+        try (ChunkLookup lookup = new ChunkLookup(
+                context,
+                layers,
+                workspaceKey,
+                Arrays.copyOfRange(documentHashes, startIndex, endIndex),
+                Arrays.copyOfRange(chunkTags, startIndex, endIndex),
+                context.cache.recordSearch(workspaceKey),
+                Integer.MAX_VALUE)) {
+            return lookup.readChunks();
+        }
     }
 
     @Override

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The extents of all layers for some documents of a {@link WorkspaceView}. Cached sections stay pinned until it is closed. */
+/** The extents of all layers for some documents of a {@link WorkspaceView}. Its sections belong to a {@link SectionReader}. */
 final class Slice implements AutoCloseable {
     /** Records that are closer than this share a read. */
     private static final int MAX_GAP_BYTES = SectionCache.READ_COST_BYTES / 2;
@@ -50,6 +50,11 @@ final class Slice implements AutoCloseable {
     /** Reused, so a vector that this slice provides is valid until the next one. */
     private final RecordCodec recordCodec;
 
+    // The result of requestExtents.
+    private final Deque<MemorySegment> sections = new ArrayDeque<>();
+    private List<List<Extent>> extentsBySegment = List.of();
+    private boolean withSignPlanes;
+
     private byte[] record = {};
 
     private long[] firstDocumentHashes = {};
@@ -59,16 +64,17 @@ final class Slice implements AutoCloseable {
     private int cachedVectorCount;
     private int scannedCount;
 
-    Slice(WorkspaceView view) {
+    Slice(WorkspaceView view, SectionReader sectionReader) {
         this.view = view;
         context = view.context;
         recordCodec = new RecordCodec(context.codec);
-        sectionReader = new SectionReader(context, view.logRate);
+        this.sectionReader = sectionReader;
     }
 
-    /** Makes the heads, and optionally the sign planes, available. It reads those that are not cached in one batch. */
-    void loadExtents(List<List<Extent>> extentsBySegment, boolean withSignPlanes) {
-        Deque<MemorySegment> sections = new ArrayDeque<>();
+    /** Requests the heads, and optionally the sign planes. Call {@link #createSources} once the reader has read them. */
+    void requestExtents(List<List<Extent>> selectedExtents, boolean needsSignPlanes) {
+        extentsBySegment = selectedExtents;
+        withSignPlanes = needsSignPlanes;
         for (List<Extent> extents : extentsBySegment) {
             for (Extent extent : extents) {
                 sections.add(requestSection(extent, selectFirstSection(extent)));
@@ -78,7 +84,9 @@ final class Slice implements AutoCloseable {
                 scannedCount += withSignPlanes ? extent.vectorCount() : 0;
             }
         }
-        readRequestedSections();
+    }
+
+    void createSources() {
         for (BufferedDocuments documents : view.bufferedDocuments) {
             addSource(documents, null);
             layerEnds.add(sources.size());
@@ -278,7 +286,7 @@ final class Slice implements AutoCloseable {
 
     @Override
     public void close() {
-        sectionReader.close();
+
         context.vectorMetrics.cachedVectors.increment(cachedVectorCount);
         context.vectorMetrics.scannedSignCodes.increment(scannedCount);
     }

@@ -2,6 +2,7 @@ package com.worthwise.vector.extent;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.extent.LayerSet;
+import com.worthwise.extent.SectionReader;
 import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.index.QueryVector;
@@ -109,8 +110,11 @@ public final class WorkspaceView extends WorkspaceLayers {
                                     range.findExtent(firstHash) - range.startIndex(),
                                     range.findExtent(lastHash) + 1 - range.startIndex()));
         }
-        try (Slice slice = new Slice(this)) {
-            slice.loadExtents(selectedExtents, !exact);
+        try (SectionReader reader = new SectionReader(context, logRate);
+                Slice slice = new Slice(this, reader)) {
+            slice.requestExtents(selectedExtents, !exact);
+            reader.readRequestedSections();
+            slice.createSources();
             int[] distances = context.distanceArrays.takeArray(slice.getVectorCount());
             new ExtentScan(query, target, slice, distances).scanSlice(exact, firstHash, lastHash);
             context.distanceArrays.returnArray(distances);

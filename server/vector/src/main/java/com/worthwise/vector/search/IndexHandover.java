@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A replica without the index refuses the workspace's searches while a peer has it.
- *   <li>The source of a split releases its index if a target on its node lacks the memory, and a peer with a lower ID has it. So
- *       one replica of the source keeps its index, and each part has a replica on another node.
+ *   <li>The source of a split releases its index if a target on its node lacks the memory, and a peer keeps it. That is the
+ *       first replica to load it, or of several the one with the lowest ID. Each part has a replica on another node than that.
  * </ul>
  */
 final class IndexHandover {
@@ -47,10 +47,10 @@ final class IndexHandover {
         boolean polling;
         /** True if the last poll found a peer with the index. */
         volatile boolean peerHasIndex;
-        /** True if the last poll found none with a lower ID. */
+        /** True if the last poll found no peer that keeps the index, and none that loads it. */
         volatile boolean mustKeepIndex;
 
-        volatile long lowerPeerMillis = NEVER;
+        volatile long keeperMillis = NEVER;
         volatile long targetMillis = NEVER;
         volatile long refusedTargetMillis = NEVER;
         volatile long releaseMillis = NEVER;
@@ -86,7 +86,7 @@ final class IndexHandover {
         WorkspaceState state = states.get(workspaceKey);
         return state != null
                 && state.releaseMillis != NEVER
-                && getNowMillis() - Math.min(state.targetMillis, state.lowerPeerMillis) < RELOAD_DELAY_MILLIS;
+                && getNowMillis() - Math.min(state.targetMillis, state.keeperMillis) < RELOAD_DELAY_MILLIS;
     }
 
     /** Returns true if this target was refused an index for which a source on its node is about to release the memory. */
@@ -124,7 +124,7 @@ final class IndexHandover {
                 state.mustKeepIndex = false;
             } else if (!state.polling) {
                 state.polling = true;
-                new PeerIndexes(replica, context, key).findPeerWithIndex(peerId -> handlePeer(key, state, peerId));
+                new PeerIndexes(replica, context, key).readPeerState(peers -> handlePeers(key, state, peers));
             }
         }
         if (indexes.hasWorkspaces()) {
@@ -132,21 +132,26 @@ final class IndexHandover {
         }
     }
 
-    private void handlePeer(ByteString workspaceKey, WorkspaceState state, long peerId) {
+    private void handlePeers(ByteString workspaceKey, WorkspaceState state, PeerIndexes.PeerState peers) {
+        long peerId = peers.searchableId();
         state.polling = false;
         state.peerHasIndex = peerId != PeerIndexes.NO_PEER;
-        state.mustKeepIndex = !state.peerHasIndex || Long.compareUnsigned(peerId, replica.getReplicaId()) > 0;
-        if (state.mustKeepIndex) {
+        // A peer with a higher ID releases its index only after it has seen this one loaded.
+        boolean peerKeepsIndex = state.peerHasIndex
+                && (Long.compareUnsigned(peerId, replica.getReplicaId()) < 0
+                        || indexes.findLoadedWorkspace(workspaceKey) == null);
+        state.mustKeepIndex = !peerKeepsIndex && !peers.loading();
+        if (!peerKeepsIndex) {
             return;
         }
-        state.lowerPeerMillis = getNowMillis();
+        state.keeperMillis = getNowMillis();
         if (hasRefusedTarget(state) && !indexes.isRefused(workspaceKey)) {
             LOGGER.info(
                     "the source of a split releases its index for the targets: replicaId={} workspaceKey={} peerId={}",
                     replica.getReplicaId(),
                     KeyRanges.formatKey(workspaceKey),
                     peerId);
-            state.releaseMillis = state.lowerPeerMillis;
+            state.releaseMillis = state.keeperMillis;
             indexes.releaseIndex(workspaceKey);
         }
     }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Asks the source of a split or move, or another replica, about its index of one workspace. */
@@ -70,18 +70,26 @@ public record PeerIndexes(ReplicaHandle replica, SearchContext context, ByteStri
                 _ -> askPeers(peers, onResult));
     }
 
-    /** Call it on the replica's loop, where {@code onResult} gets the lowest ID of a peer that can search its index, or {@link #NO_PEER}. */
-    void findPeerWithIndex(LongConsumer onResult) {
+    /**
+     * What the other replicas of the shard have.
+     *
+     * @param searchableId the lowest ID of one that can search its index, or {@link #NO_PEER}
+     * @param loading true if one with a lower ID than that will be able to
+     */
+    record PeerState(long searchableId, boolean loading) {}
+
+    /** Call it on the replica's loop, where {@code onResult} runs too. */
+    void readPeerState(Consumer<PeerState> onResult) {
         List<Replica> peers = new ArrayList<>(replica.getShard().getReplicasList());
         peers.removeIf(peer -> peer.getReplicaId() == replica.getReplicaId()
                 || !context.disk().getClusterVersion().isActive(INDEX_STATE_CLUSTER_VERSION));
         peers.sort(Comparator.comparing(Replica::getReplicaId, Long::compareUnsigned));
-        askIndexStates(peers, onResult);
+        askIndexStates(peers, false, onResult);
     }
 
-    private void askIndexStates(List<Replica> peers, LongConsumer onResult) {
+    private void askIndexStates(List<Replica> peers, boolean loading, Consumer<PeerState> onResult) {
         if (peers.isEmpty()) {
-            onResult.accept(NO_PEER);
+            onResult.accept(new PeerState(NO_PEER, loading));
             return;
         }
         Replica peer = peers.removeFirst();
@@ -90,12 +98,12 @@ public record PeerIndexes(ReplicaHandle replica, SearchContext context, ByteStri
                 replica.getLoop(),
                 response -> {
                     if (response.getSearchable()) {
-                        onResult.accept(peer.getReplicaId());
+                        onResult.accept(new PeerState(peer.getReplicaId(), loading));
                     } else {
-                        askIndexStates(peers, onResult);
+                        askIndexStates(peers, loading || response.getResident(), onResult);
                     }
                 },
-                _ -> askIndexStates(peers, onResult));
+                _ -> askIndexStates(peers, loading, onResult));
     }
 
     private GetCodebookRequest createRequest(Replica peer) {

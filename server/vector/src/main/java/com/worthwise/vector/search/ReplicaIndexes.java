@@ -130,6 +130,7 @@ public final class ReplicaIndexes {
     public GetIndexStateResponse readIndexState(ByteString workspaceKey) {
         StoreReplicaStatus.State state = replica.getState();
         return GetIndexStateResponse.newBuilder()
+                .setResident(workspaces.containsKey(workspaceKey))
                 .setSearchable(findLoadedWorkspace(workspaceKey) != null
                         && (state == StoreReplicaStatus.State.SERVING
                                 || state == StoreReplicaStatus.State.READY_FOR_CUT_OVER))
@@ -184,8 +185,8 @@ public final class ReplicaIndexes {
         CompletableFuture<Boolean> renewed = new CompletableFuture<>();
         pendingRenewals.add(renewed);
         Runnable endWait = () -> {
-            pendingRenewals.remove(renewed);
             renewed.complete(true);
+            pendingRenewals.removeIf(CompletableFuture::isDone);
         };
         replica.getLoop().schedule(context.maxErasureDelay().dividedBy(RENEWAL_TIMEOUT_DIVISOR), endWait);
         CompletableFuture.allOf(renewals.toArray(CompletableFuture<?>[]::new))

@@ -6,6 +6,9 @@
  * gives a shortlist, whose full codes come from the extents, and {@code worthwise_vector_searches_index_reranks} counts
  * them. An {@code exact} search whose filter passes under 1/64 of an index reads just those chunks.
  *
+ * <p>A hybrid search can name its keyword candidates. The index then estimates each, whatever lists it reads, and
+ * {@link FusionBoundary} selects those whose full codes decide the hits.
+ *
  * <p>A workspace from about 50,000 chunks gets an index without a search, and one from
  * {@code vector.cache_threshold_chunks} after a search. An eighth of that size suffices at 25 searches a second.
  *
@@ -44,15 +47,16 @@
  *   <li>After a restart or a copy as files, it uses the stored codebook and its checkpoint. Without a codebook it uses
  *       that of its peer, or trains one.
  *   <li>The target of a copy as rows fetches the codebook and the assignments from its source, and cuts over when the
- *       index is loaded. It reads every vector and computes its residual first, as does a replica that restarts between
- *       an erasure and its next checkpoint.
- *   <li>An erasure deletes the stored codebook and checkpoint of a workspace that has changed, and trains another. A
- *       codebook from another node keeps that node's deadline.
+ *       index is loaded. It reads every vector and computes its residual first.
+ *   <li>An erasure trains another codebook for a workspace that has changed. It deletes the stored one with its checkpoint once
+ *       both are replaced, or after a 32nd of {@code erasure.max_delay}. A codebook from another node keeps that node's deadline.
  *   <li>The first large index that a node loads gets an {@link IndexWarmUp}.
  *   <li>If an index operation fails unexpectedly, an error is logged, searches of that workspace scan the extents, and
  *       the index is built again after about 6 s.
  *   <li>If the index of a large workspace does not fit, a warning is logged and searches scan the extents. It loads
  *       within a second of memory becoming free. A retired replica releases its indexes at once.
+ *   <li>From five times {@code vector.cache_threshold_chunks}, a replica without the index leaves the searches to a peer
+ *       with it, and one replica of a split's source gives its memory to the targets ({@link IndexHandover}).
  * </ul>
  *
  * <h2>Checkpoints</h2>

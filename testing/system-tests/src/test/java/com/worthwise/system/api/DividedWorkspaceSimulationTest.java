@@ -69,15 +69,13 @@ class DividedWorkspaceSimulationTest {
             }
             return false;
         });
-        double previousCount = sumCounter("searches.index_reranks");
 
         assertThat(measureHybridRecall(page -> createParagraph(page, 0).substring(0, 60)))
                 .isGreaterThan(0.97);
 
         assertThat(hitCounts).containsExactly(10);
-        // A search that reads all its candidates scores about 30.
-        assertThat((sumCounter("searches.index_reranks") - previousCount) / QUERY_COUNT)
-                .isLessThan(0);
+        // A search with min_version does not wait for its keywords.
+        assertThat(countHybridReranks(0)).isLessThan(0.9 * countHybridReranks(1));
         assertThat(measureHybridRecall(page -> "unknown" + page + " absent missing"))
                 .isGreaterThan(0.95);
     }
@@ -209,6 +207,17 @@ class DividedWorkspaceSimulationTest {
             foundCount += found.stream().filter(expected::contains).count();
         }
         return foundCount / (10.0 * QUERY_COUNT);
+    }
+
+    private double countHybridReranks(long minVersion) {
+        double previousCount = sumCounter("searches.index_reranks");
+        for (int page = 0; page < QUERY_COUNT; page++) {
+            workspace
+                    .searchDocuments("{'query': '%s', 'mode': 'hybrid', 'min_version': %d}"
+                            .formatted(createParagraph(page, 0).substring(0, 60), minVersion))
+                    .requireStatus(200);
+        }
+        return sumCounter("searches.index_reranks") - previousCount;
     }
 
     private Reply searchPage(int page, int topK, boolean exact) {
