@@ -127,6 +127,7 @@ public record MemoryPlan(
         // More threads would only wait for each other on so small a heap, and each compiler thread needs native memory.
         int threadCount = Math.min(8, coreCount);
         options.addAll(List.of(
+                "-XX:+UnlockExperimentalVMOptions",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:CICompilerCount=" + (minimal ? 2 : Math.max(2, Math.ceilDiv(threadCount, 2))),
                 // An import fills the heap before the default quarter of the cores has marked it.
@@ -134,14 +135,18 @@ public record MemoryPlan(
                 // The adaptive threshold reserves the whole young generation, so that marking never stops.
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:InitiatingHeapOccupancyPercent=55",
-                // Three quarters of what survives one collection survives the next.
-                "-XX:MaxTenuringThreshold=0",
-                "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1MaxNewSizePercent=45",
                 "-XX:G1ReservePercent=15",
                 "-XX:G1HeapRegionSize=2m",
                 // For memory that is freed while the process does not grow. NativeHeapTrimmer handles growth.
                 "-XX:TrimNativeHeapInterval=" + (totalBytes < FREQUENT_TRIM_NODE_BYTES ? 1000 : 30_000)));
+        // Batches and buffers live for a few collections, but a smaller heap has no room for survivors or for garbage
+        // in
+        // its old regions. See journal/collector-at-the-peak.md.
+        options.addAll(
+                heapBytes < PREFERRED_HEAP_BYTES
+                        ? List.of("-XX:MaxTenuringThreshold=0")
+                        : List.of("-XX:MaxTenuringThreshold=3", "-XX:G1MixedGCLiveThresholdPercent=60"));
         if (totalBytes < HUGE_PAGE_NODE_BYTES) {
             options.add("-XX:-UseTransparentHugePages");
         }
