@@ -31,7 +31,7 @@ final class ChunkSelector {
 
     private final PostingsContext context;
     private final WorkspacePostings postings;
-    private final double pageLogRate;
+    private final double logRate;
     private final AccessFilter filter;
     private final Set<ByteString> excludedKeys;
 
@@ -43,10 +43,10 @@ final class ChunkSelector {
     private @Nullable ByteString resolvedKey;
 
     ChunkSelector(
-            PostingsContext context, WorkspacePostings postings, double pageLogRate, SearchKeywordsRequest request) {
+            PostingsContext context, WorkspacePostings postings, double logRate, SearchKeywordsRequest request) {
         this.context = context;
         this.postings = postings;
-        this.pageLogRate = pageLogRate;
+        this.logRate = logRate;
         filter = new AccessFilter(request.getFilter());
         excludedKeys = request.getExcludedDocumentKeysCount() == 0
                 ? Set.of()
@@ -59,7 +59,7 @@ final class ChunkSelector {
      */
     List<Candidate.@Nullable Builder> selectChunks(List<PostingsSource> sources, int[] ordinals) {
         List<Candidate.@Nullable Builder> candidates = new ArrayList<>(ordinals.length);
-        try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+        try (SectionReader reader = new SectionReader(context, logRate)) {
             int[] pageIndexes = new int[ordinals.length];
             int count = 0;
             for (; count < ordinals.length && reader.getUncachedBytes() < MAX_BATCH_BYTES; count++) {
@@ -114,9 +114,9 @@ final class ChunkSelector {
                             || countNewerBytes(source, start, end) > MAX_BATCH_BYTES)) {
                 end = start + (end - start) / 2;
             }
-            try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+            try (SectionReader reader = new SectionReader(context, logRate)) {
                 for (int pageIndex = start; pageIndex < end; pageIndex++) {
-                    source.requestPage(pageIndex, reader);
+                    source.requestScannedPage(pageIndex, reader);
                 }
                 reader.readRequestedSections();
                 if (countNewerBytes(source, start, end) > MAX_BATCH_BYTES) {
@@ -175,7 +175,7 @@ final class ChunkSelector {
                     index <= lastIndex && source.getLayerIndex() < layerIndex;
                     index++) {
                 int pageIndex = index;
-                source.requestPage(pageIndex, reader);
+                source.requestScannedPage(pageIndex, reader);
                 pages.add(() -> source.getPage(pageIndex));
             }
         }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexedChunkSelector {
     private final PostingsContext context;
     private final WorkspacePostings postings;
-    private final double pageLogRate;
+    private final double logRate;
     private final AccessFilter filter;
     private final TermQuery query;
     private final BooleanSupplier mustStop;
@@ -32,12 +32,12 @@ final class IndexedChunkSelector {
     IndexedChunkSelector(
             PostingsContext context,
             WorkspacePostings postings,
-            double pageLogRate,
+            double logRate,
             DocumentFilter filter,
             BooleanSupplier mustStop) {
         this.context = context;
         this.postings = postings;
-        this.pageLogRate = pageLogRate;
+        this.logRate = logRate;
         this.filter = new AccessFilter(filter);
         this.mustStop = mustStop;
         query = AccessTerms.createQuery(filter);
@@ -85,11 +85,11 @@ final class IndexedChunkSelector {
         }
         IntArrayList prefixes = new IntArrayList();
         for (int start = 0, end = 0; start < source.getPageCount() && !mustStop.getAsBoolean(); start = end) {
-            try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+            try (SectionReader reader = new SectionReader(context, logRate)) {
                 while (end < source.getPageCount()
                         && end - start < ChunkSelector.MAX_BATCH_PAGE_COUNT
                         && reader.getUncachedBytes() < ChunkSelector.MAX_BATCH_BYTES) {
-                    source.requestPage(end++, reader);
+                    source.requestScannedPage(end++, reader);
                 }
                 reader.readRequestedSections();
                 for (int pageIndex = start; pageIndex < end; pageIndex++) {

@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One keyword search of one workspace. It provides a {@link TermSearch} with pages and selected chunks. */
 final class PostingsSearch implements SearchStorage, AutoCloseable {
-    /** A single page serves only some searches of its workspace, so the cache counts a quarter of their rate. */
-    private static final double PAGE_LOG_RATE_OFFSET = -2;
+    /** About twice the terms of a query, because some terms recur in many. Queries and runs have a term about equally often. */
+private static final double TERM_PAGES_PER_RUN = Double.parseDouble(System.getProperty("tp","32"));
 
     private static final int MAX_SELECTION_COUNT = 256;
 
     private final PostingsContext context;
     private final SearchKeywordsRequest request;
     private final SearchDeadline deadline;
-    private final double pageLogRate;
+    private final double logRate;
     private final WorkspacePostings postings;
     private final ChunkSelector selector;
 
@@ -56,10 +56,10 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         this.context = context;
         this.request = request;
         this.deadline = deadline;
-        pageLogRate = logRate + PAGE_LOG_RATE_OFFSET;
+        this.logRate = logRate;
         postings = new WorkspacePostings(context, workspace, logRate);
-        selector = new ChunkSelector(context, postings, pageLogRate, request);
-        termPages = new SectionReader(context, pageLogRate);
+        selector = new ChunkSelector(context, postings, logRate, request);
+        termPages = new SectionReader(context, logRate);
         candidatesByChunk =
                 new Long2ObjectOpenHashMap<>(Math.clamp(request.getCandidateCount() * 3L / 2, 0, MAX_SELECTION_COUNT));
     }
@@ -70,7 +70,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         postings.readSections();
         List<BitSet> endedChunks = postings.findEndedChunks(startPutCount);
         Map<PostingsSource, List<TitleChange.Range>> retitledChunks =
-                new RetitledChunkFinder(context, postings, pageLogRate).findRanges(request.getWorkspaceKey(), hashes);
+                new RetitledChunkFinder(context, postings, logRate).findRanges(request.getWorkspaceKey(), hashes);
         List<ChunkSource> chunkSources = new ArrayList<>();
         for (int index = 0; index < postings.sources.size(); index++) {
             PostingsSource source = postings.sources.get(index);
@@ -102,12 +102,12 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
     public List<ByteBuffer> readPages(List<PageRange> ranges) {
         deadline.requireNotExpired();
         termPages.close();
-        termPages = new SectionReader(context, pageLogRate);
+        termPages = new SectionReader(context, logRate);
         List<ByteBuffer> pages = new ArrayList<>(ranges.size());
         for (PageRange range : ranges) {
             RunLocation run = ((RunSource) sources.get(range.sourceIndex())).location;
             pages.add(termPages
-                    .requestSection(run.getRunSection(range.offset(), range.sizeBytes()))
+                    .requestSection(run.getRunSection(range.offset(), range.sizeBytes()), TERM_PAGES_PER_RUN * range.sizeBytes() / run.lastPage.getRunBytes())
                     .asByteBuffer());
         }
         termPages.readRequestedSections();
@@ -165,7 +165,7 @@ final class PostingsSearch implements SearchStorage, AutoCloseable {
         if (postings.isExact() || request.getFilter().hasDocuments()) {
             return 0;
         }
-        indexedSelector = new IndexedChunkSelector(context, postings, pageLogRate, request.getFilter(), this::mustStop);
+        indexedSelector = new IndexedChunkSelector(context, postings, logRate, request.getFilter(), this::mustStop);
         return indexedSelector.countIndexedChunks();
     }
 

@@ -30,7 +30,10 @@ sealed interface PostingsSource permits BufferSource, RunSource {
     /** Makes a page available from the next batch of {@code reader} until {@link #releasePages}. */
     default void requestPage(int pageIndex, SectionReader reader) {}
 
-    default void releasePages() {}
+    /** Like {@link #requestPage}, in a pass over all pages. */
+default void requestScannedPage(int pageIndex, SectionReader reader) {}
+
+default void releasePages() {}
 
     /** Returns the most that {@link #requestPage} reads for the pages from {@code firstIndex} through {@code lastIndex}. */
     default long getUnreadBytes(int firstIndex, int lastIndex) {

@@ -21,14 +21,14 @@ final class RetitledChunkFinder {
 
     private final PostingsContext context;
     private final WorkspacePostings postings;
-    private final double pageLogRate;
+    private final double logRate;
     private final TitleChanges changes = new TitleChanges();
     private final Map<PostingsSource, List<TitleChange.Range>> rangesBySource = new HashMap<>(0);
 
-    RetitledChunkFinder(PostingsContext context, WorkspacePostings postings, double pageLogRate) {
+    RetitledChunkFinder(PostingsContext context, WorkspacePostings postings, double logRate) {
         this.context = context;
         this.postings = postings;
-        this.pageLogRate = pageLogRate;
+        this.logRate = logRate;
     }
 
     /** Call it once. The result lacks the sources without such chunks. */
@@ -59,7 +59,7 @@ final class RetitledChunkFinder {
             visitor.run();
             return;
         }
-        try (SectionReader reader = new SectionReader(context, pageLogRate)) {
+        try (SectionReader reader = new SectionReader(context, logRate)) {
             requestPages.accept(reader);
             reader.readRequestedSections();
             visitor.run();

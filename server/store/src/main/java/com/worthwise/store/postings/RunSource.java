@@ -20,7 +20,11 @@ final class RunSource implements PostingsSource {
     /** Above this, a read for each term of a typical query costs less. It is at most one piece of a run. */
     private static final int MAX_WHOLE_BYTES = PageExtent.RUN_PIECE_BYTES;
 
-    final RunLocation location;
+    // For the cache: about how many pages a search reads for its best chunks, and how many searches repeat a pass over all pages.
+private static final double CHECKED_PAGES_PER_RUN = Double.parseDouble(System.getProperty("dp","32"));
+private static final double SCANNING_SEARCH_SHARE = 0.25;
+
+final RunLocation location;
     private final int layerIndex;
     private final ByteString workspaceKey;
     private final boolean whole;
@@ -102,11 +106,17 @@ final class RunSource implements PostingsSource {
 
     @Override
     public void requestPage(int pageIndex, SectionReader reader) {
+// The first page has the title changes, and the sample of a filter.
+requestPage(pageIndex, reader, pageIndex == 0 ? 1 : CHECKED_PAGES_PER_RUN / location.getPageCount()); }
+
+@Override public void requestScannedPage(int pageIndex, SectionReader reader) { requestPage(pageIndex, reader, SCANNING_SEARCH_SHARE); }
+
+private void requestPage(int pageIndex, SectionReader reader, double searchShare) {
         if (allPages == null && !requestedPages.containsKey(pageIndex)) {
             requestedPages.put(
                     pageIndex,
                     new RequestedPage(
-                            reader.requestSection(location.getPage(pageIndex).getSection())));
+                            reader.requestSection(location.getPage(pageIndex).getSection(), searchShare)));
         }
     }
 
