@@ -3,6 +3,7 @@ package com.worthwise.extent;
 import com.google.protobuf.ByteString;
 import com.worthwise.runtime.format.StoredFormat;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** How one store keeps its items in extents. Thread-safe. */
@@ -48,6 +49,9 @@ public interface ExtentFormat {
     interface BlockSink {
         /** Sets the checksum at the end of {@code block}, and appends it. */
         void writeBlock(byte[] block);
+
+        /** The same for the bytes below the limit of {@code block}, which has an accessible array. */
+        void writeBlock(ByteBuffer block);
 
         void writeBytes(byte[] bytes, int offset, int length);
     }

@@ -30,6 +30,7 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
 
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final ExtentDirectory.Builder directory = new ExtentDirectory.Builder();
+    private ByteBuffer section = ByteBuffer.allocate(0);
     private long bufferOffset;
     private long syncedOffset;
 
@@ -112,8 +113,8 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
             return;
         }
         long offset = bufferOffset + buffer.position();
-        byte[] documents = StoredDocuments.encodeSection(workspaceKey.size(), entries);
-        writeBlock(documents);
+        section = StoredDocuments.encodeSection(workspaceKey.size(), entries, section);
+        writeBlock(section);
         long firstDocumentHash =
                 entries.isEmpty() || (lastWrittenWorkspaceKey != null && !lastWrittenWorkspaceKey.equals(workspaceKey))
                         ? 0
@@ -121,8 +122,7 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
         ExtentEntry.Layout layout = encoder.writeItems(workspaceKey, entries, endsWorkspace, this);
         directory.addExtent(
                 workspaceKey,
-                new ExtentEntry(
-                        file, offset, firstDocumentHash, deletesWorkspace, itemCount, documents.length, layout));
+                new ExtentEntry(file, offset, firstDocumentHash, deletesWorkspace, itemCount, section.limit(), layout));
         lastWrittenWorkspaceKey = workspaceKey;
         entries.clear();
         deletesWorkspace = false;
@@ -133,8 +133,14 @@ public final class SegmentWriter implements ExtentFormat.BlockSink {
 
     @Override
     public void writeBlock(byte[] block) {
-        Checksums.writeChecksum(block, 0, block.length);
-        writeBytes(block, 0, block.length);
+        writeBlock(ByteBuffer.wrap(block));
+    }
+
+    @Override
+    @SuppressWarnings("ByteBufferBackingArray") // The contract requires an array.
+    public void writeBlock(ByteBuffer block) {
+        Checksums.writeChecksum(block.array(), block.arrayOffset(), block.limit());
+        writeBytes(block.array(), block.arrayOffset(), block.limit());
     }
 
     @Override

@@ -46,8 +46,8 @@ public final class StoredDocuments extends DocumentList {
         tagsOffset = documentOffsetsOffset + (documentCount + 1) * Integer.BYTES;
     }
 
-    /** Returns the section, with its checksum unset. The workspace key of {@code entries} has {@code prefixBytes}. */
-    static byte[] encodeSection(int prefixBytes, List<DocumentEntry> entries) {
+    /** Returns the section up to the limit, with its checksum unset, in {@code reused} if that is large enough. The workspace key of {@code entries} has {@code prefixBytes}. */
+    static ByteBuffer encodeSection(int prefixBytes, List<DocumentEntry> entries, ByteBuffer reused) {
         int[] itemIndexes = new int[entries.size() + 1];
         int[] documentOffsets = new int[entries.size() + 1];
         Object2IntMap<ByteString> accessOffsets = new Object2IntLinkedOpenHashMap<>(Math.min(entries.size(), 16));
@@ -67,8 +67,9 @@ public final class StoredDocuments extends DocumentList {
         int documentsStart = entries.size() * Long.BYTES
                 + (1 + 2 * itemIndexes.length + itemIndexes[entries.size()]) * Integer.BYTES;
         int accessesStart = documentsStart + documentOffsets[entries.size()];
-        byte[] section = new byte[accessesStart + accessBytes + Checksums.BYTES];
-        ByteBuffer target = ByteBuffer.wrap(section).putInt(entries.size());
+        int sizeBytes = accessesStart + accessBytes + Checksums.BYTES;
+        ByteBuffer target = sizeBytes <= reused.capacity() ? reused.clear() : ByteBuffer.allocate(sizeBytes);
+        target.limit(sizeBytes).putInt(entries.size());
         entries.forEach(entry -> target.put(entry.key, prefixBytes, Long.BYTES));
         for (int itemIndex : itemIndexes) {
             target.putInt(itemIndex);
@@ -87,7 +88,7 @@ public final class StoredDocuments extends DocumentList {
             entry.writeInheritedHashes(target);
         }
         accessOffsets.keySet().forEach(access -> access.copyTo(target));
-        return section;
+        return target;
     }
 
     @Override

@@ -43,6 +43,11 @@ final class RunCursor implements PostingStream {
             return;
         }
         int pageIndex = nextPageIndex++;
+        if (run.isWhole() && !run.isListPage(pageIndex)) {
+            run.openTermPage(pageIndex, termPage);
+            nextGroup = 0;
+            return;
+        }
         ByteBuffer page = input.readRange(run.getPageOffset(pageIndex), run.getPageBytes(pageIndex));
         if (run.isListPage(pageIndex)) {
             new ListPage(page, run.getFirstOrdinal(pageIndex))

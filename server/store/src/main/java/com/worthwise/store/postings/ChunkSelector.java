@@ -42,8 +42,7 @@ final class ChunkSelector {
     private @Nullable EntryReference matchingHeader;
     private @Nullable ByteString resolvedKey;
 
-    ChunkSelector(
-            PostingsContext context, WorkspacePostings postings, double logRate, SearchKeywordsRequest request) {
+    ChunkSelector(PostingsContext context, WorkspacePostings postings, double logRate, SearchKeywordsRequest request) {
         this.context = context;
         this.postings = postings;
         this.logRate = logRate;

@@ -46,6 +46,11 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
 
     private final List<ByteBuffer> referencedTerms = new ArrayList<>();
     private final RunBuffers runBuffers = new RunBuffers();
+
+    /** The arrays of preloaded runs that have been written. */
+    private final List<byte[]> idleArrays = new ArrayList<>();
+
+    private ByteBuffer hashes = ByteBuffer.allocate(0);
     private int lastInputId;
     private long preloadedBytes;
 
@@ -63,6 +68,8 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
 
         @Nullable
         SequentialRun preloadedRun;
+
+        byte[] preloadedArray = {};
 
         /** Empty unless the run that is being collected has one of its chunks. */
         int[] newOrdinals = {};
@@ -95,8 +102,11 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
             }
             // A short run is in the window that held its last page, so this spares a read.
             if (enteredPage.getRunPieceCount() == 1 && preloadedBytes < MAX_PRELOADED_BYTES) {
-                input.preloadedRun = SequentialRun.openRun(location, blocks);
-                preloadedBytes += enteredPage.getRunBytes();
+                int sizeBytes = enteredPage.getRunBytes() + Checksums.BYTES;
+                byte[] idleArray = idleArrays.isEmpty() ? new byte[0] : idleArrays.removeLast();
+                input.preloadedArray = sizeBytes <= idleArray.length ? idleArray : new byte[sizeBytes];
+                input.preloadedRun = SequentialRun.openShortRun(enteredPage, blocks, input.preloadedArray);
+                preloadedBytes += input.preloadedArray.length;
             }
         }
 
@@ -150,7 +160,9 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
         for (DocumentEntry entry : entries) {
             itemCount += entry.items.size();
         }
-        ByteBuffer hashes = ByteBuffer.allocate(itemCount * PageExtent.HASH_SUFFIX_BYTES + Checksums.BYTES);
+        int hashesBytes = itemCount * PageExtent.HASH_SUFFIX_BYTES + Checksums.BYTES;
+        hashes =
+                hashesBytes <= hashes.capacity() ? hashes.clear().limit(hashesBytes) : ByteBuffer.allocate(hashesBytes);
         for (DocumentEntry entry : entries) {
             variant |= TitleChanges.isChange(entry.key) ? PageExtent.TITLE_CHANGES_VARIANT : 0;
             addRetitledChunks(entry);
@@ -160,7 +172,7 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
             }
         }
         if (itemCount > 0) {
-            sink.writeBlock(hashes.array());
+            sink.writeBlock(hashes);
         }
         int pageIndex = pageCount++;
         if (!endsWorkspace && chunkCount < maxRunChunkCount) {
@@ -235,6 +247,16 @@ final class PostingsEncoder implements ExtentFormat.ItemEncoder {
 
     /** The cursor is one entry ahead of this encoder, so the current input of each reader is still needed. */
     private void startNextRun() {
+        for (InputReader reader : readers) {
+            if (reader.input != null) {
+                inputsById.remove(reader.input.id);
+            }
+        }
+        for (Input input : inputsById.values()) {
+            if (input.preloadedArray.length > 0 && idleArrays.size() < readers.size()) {
+                idleArrays.add(input.preloadedArray);
+            }
+        }
         inputsById.clear();
         preloadedBytes = 0;
         for (InputReader reader : readers) {

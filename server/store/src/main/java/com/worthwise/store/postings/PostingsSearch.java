@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One keyword search of one workspace. It provides a {@link TermSearch} with pages and selected chunks. */
 final class PostingsSearch implements SearchStorage, AutoCloseable {
-    /** About twice the terms of a query, because some terms recur in many. Queries and runs have a term about equally often. */
-private static final double TERM_PAGES_PER_RUN = Double.parseDouble(System.getProperty("tp","32"));
+    /** For the cache: about the terms of a query. A term is in queries about as often as in runs, so a page is needed in proportion to its size. */
+    private static final double TERM_PAGES_PER_RUN = 16;
 
     private static final int MAX_SELECTION_COUNT = 256;
 
@@ -107,7 +107,9 @@ private static final double TERM_PAGES_PER_RUN = Double.parseDouble(System.getPr
         for (PageRange range : ranges) {
             RunLocation run = ((RunSource) sources.get(range.sourceIndex())).location;
             pages.add(termPages
-                    .requestSection(run.getRunSection(range.offset(), range.sizeBytes()), TERM_PAGES_PER_RUN * range.sizeBytes() / run.lastPage.getRunBytes())
+                    .requestSection(
+                            run.getRunSection(range.offset(), range.sizeBytes()),
+                            TERM_PAGES_PER_RUN * range.sizeBytes() / run.lastPage.getRunBytes())
                     .asByteBuffer());
         }
         termPages.readRequestedSections();

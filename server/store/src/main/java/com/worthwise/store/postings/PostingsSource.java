@@ -31,9 +31,9 @@ sealed interface PostingsSource permits BufferSource, RunSource {
     default void requestPage(int pageIndex, SectionReader reader) {}
 
     /** Like {@link #requestPage}, in a pass over all pages. */
-default void requestScannedPage(int pageIndex, SectionReader reader) {}
+    default void requestScannedPage(int pageIndex, SectionReader reader) {}
 
-default void releasePages() {}
+    default void releasePages() {}
 
     /** Returns the most that {@link #requestPage} reads for the pages from {@code firstIndex} through {@code lastIndex}. */
     default long getUnreadBytes(int firstIndex, int lastIndex) {

@@ -20,11 +20,12 @@ final class RunSource implements PostingsSource {
     /** Above this, a read for each term of a typical query costs less. It is at most one piece of a run. */
     private static final int MAX_WHOLE_BYTES = PageExtent.RUN_PIECE_BYTES;
 
-    // For the cache: about how many pages a search reads for its best chunks, and how many searches repeat a pass over all pages.
-private static final double CHECKED_PAGES_PER_RUN = Double.parseDouble(System.getProperty("dp","32"));
-private static final double SCANNING_SEARCH_SHARE = 0.25;
+    // For the cache: about how many pages a search reads for its best chunks, and how many searches repeat a pass over
+    // all pages.
+    private static final double CHECKED_PAGES_PER_RUN = 16;
+    private static final double SCANNING_SEARCH_SHARE = 0.25;
 
-final RunLocation location;
+    final RunLocation location;
     private final int layerIndex;
     private final ByteString workspaceKey;
     private final boolean whole;
@@ -106,12 +107,16 @@ final RunLocation location;
 
     @Override
     public void requestPage(int pageIndex, SectionReader reader) {
-// The first page has the title changes, and the sample of a filter.
-requestPage(pageIndex, reader, pageIndex == 0 ? 1 : CHECKED_PAGES_PER_RUN / location.getPageCount()); }
+        // The first page has the title changes, and the sample of a filter.
+        requestPage(pageIndex, reader, pageIndex == 0 ? 1 : CHECKED_PAGES_PER_RUN / location.getPageCount());
+    }
 
-@Override public void requestScannedPage(int pageIndex, SectionReader reader) { requestPage(pageIndex, reader, SCANNING_SEARCH_SHARE); }
+    @Override
+    public void requestScannedPage(int pageIndex, SectionReader reader) {
+        requestPage(pageIndex, reader, SCANNING_SEARCH_SHARE);
+    }
 
-private void requestPage(int pageIndex, SectionReader reader, double searchShare) {
+    private void requestPage(int pageIndex, SectionReader reader, double searchShare) {
         if (allPages == null && !requestedPages.containsKey(pageIndex)) {
             requestedPages.put(
                     pageIndex,

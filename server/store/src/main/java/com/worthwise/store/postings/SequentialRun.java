@@ -13,12 +13,7 @@ record SequentialRun(TermRun run, RunInput input, @Nullable ByteBuffer wholeByte
     static SequentialRun openRun(RunLocation location, BlockWindow window) {
         PageExtent page = location.lastPage;
         if (page.getRunPieceCount() == 1) {
-            ByteBuffer bytes = ByteBuffer.wrap(
-                    window.readBlock(page.getRunOffset(), new byte[page.getRunBytes() + Checksums.BYTES]),
-                    0,
-                    page.getRunBytes());
-            TermRun run = TermRun.openWholeRun(bytes, page.getRootBytes());
-            return new SequentialRun(run, run::readRange, bytes);
+            return openShortRun(page, window, new byte[page.getRunBytes() + Checksums.BYTES]);
         }
         RunInput input = new RunInput() {
             private byte[] pageBytes = {};
@@ -40,5 +35,15 @@ record SequentialRun(TermRun run, RunInput input, @Nullable ByteBuffer wholeByte
         ByteBuffer root = input.readRange(page.getRunBytes() - page.getRootBytes(), page.getRootBytes());
         return new SequentialRun(
                 TermRun.openRun(ByteBuffer.allocate(root.remaining()).put(root).flip()), input, null);
+    }
+
+    /** Reads the run of one piece that follows {@code lastPage}, and its checksum, into {@code target}. */
+    static SequentialRun openShortRun(PageExtent lastPage, BlockWindow window, byte[] target) {
+        ByteBuffer bytes = ByteBuffer.wrap(
+                window.readBlock(lastPage.getRunOffset(), target, lastPage.getRunBytes() + Checksums.BYTES),
+                0,
+                lastPage.getRunBytes());
+        TermRun run = TermRun.openWholeRun(bytes, lastPage.getRootBytes());
+        return new SequentialRun(run, run::readRange, bytes);
     }
 }
