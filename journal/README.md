@@ -40,6 +40,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [The continuous backup](continuous-backup.md)
 - [The bucket as a witness, and restores that the controller stores](witness.md)
+- [Increments from journals](backup-journals.md)
 - [The backup's clock](backup-clock.md)
 - [An import is a log operation of its own](backup-restore.md)
 - [What an import may replace](what-an-import-may-replace.md)
@@ -47,6 +48,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The Kafka Connect sink](kafka-sink.md)
 - [Following the manual from the package](following-the-manual.md)
 - [Erasure](erasure.md)
+- [An erasure that keeps up](erasure-cost.md)
 - [Every place that deletes or truncates stored state](deletion-audit.md)
 
 ## Placement and splits

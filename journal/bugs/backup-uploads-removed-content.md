@@ -10,4 +10,4 @@
 
 **Test:** `TextDeltaTest.backupLacksTheTextThatADeltaHasReplaced` and `BackupSimulationTest.compactionErasesTheVectorsThatARebuildHasNotUsed`.
 
-**Cost:** A full copy decompresses each page that has a delta. Still open: a replica that restarts between its rebuild and the next erasure keeps the vectors for 10 minutes, and the snapshot of a slow full copy delays the erasure of its partition.
+**Cost:** A full copy decompresses each page that has a delta. Still open: a replica that restarts between its rebuild and the next erasure keeps the vectors for 10 minutes. A slow full copy [no longer delays an erasure](backup-snapshot-delays-erasure.md).

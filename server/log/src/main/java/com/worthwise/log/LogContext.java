@@ -74,6 +74,7 @@ final class LogContext {
         writeContext = new WriteContext(
                 environment.getClock(),
                 environment::getCpuUtilization,
+                environment.getBackgroundBudget(),
                 environment.getWorkerExecutor(),
                 () -> environment.getDisk().getClusterVersion().isActive(Overwrites.CLUSTER_VERSION)
                         ? RuleSet.CURRENT

@@ -251,6 +251,24 @@ final class WritePipelineTest {
         assertThat(submitWrite(List.of(delete))).isNotDone();
     }
 
+    @Test
+    void starvedBackgroundWorkRefusesHalfOfThePutsAndNothingElse() {
+        submitWrite(List.of(Operations.createPut(KEY, "text")));
+        commitAllEntries();
+        node.getBackgroundBudget().reportLateWork(1, 1);
+
+        CompletableFuture<WriteResponse> response = submitWrite(List.of(
+                Operations.createPatch(KEY, "title"),
+                Operations.createPut(KEY, "first"),
+                Operations.createPut(KEY, "second"),
+                Operations.createDelete(KEY)));
+        commitAllEntries();
+
+        assertThat(response.resultNow().getResultsList())
+                .extracting(WriteResult::getOutcome)
+                .containsExactly(Outcome.APPLIED, Outcome.STORE_LAGGING, Outcome.APPLIED, Outcome.APPLIED);
+    }
+
     private CompletableFuture<WriteResponse> submitWrite(List<WriteOperation> operations) {
         try {
             CompletableFuture<WriteResponse> response = writer.submitWrite(
@@ -322,7 +340,10 @@ final class WritePipelineTest {
         }
         for (int index = 0; index < request.operations().size(); index++) {
             WriteResult result = request.response().resultNow().getResults(index);
-            if (result.getOutcome() != Outcome.BASE_REPLACED && result.getOutcome() != Outcome.DEFERRED) {
+            if (result.getOutcome() != Outcome.BASE_REPLACED
+                    && result.getOutcome() != Outcome.DEFERRED
+                    && !(result.getOutcome() == Outcome.STORE_LAGGING
+                            && node.getBackgroundBudget().isStarved())) {
                 assertThat(result)
                         .isEqualTo(writeToReference(request.operations().get(index)));
                 checkedOutcomes.add(result.getOutcome());
@@ -368,6 +389,7 @@ final class WritePipelineTest {
         WriteContext context = new WriteContext(
                 node.getClock(),
                 node::getCpuUtilization,
+                node.getBackgroundBudget(),
                 Runnable::run,
                 () -> RuleSet.CURRENT,
                 LogSettings.readWriteLimits(Settings.DEFAULTS),

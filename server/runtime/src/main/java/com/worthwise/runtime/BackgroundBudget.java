@@ -28,6 +28,14 @@ public final class BackgroundBudget {
     /** Work that ran above the rate delays other work by at most this time after it has ended. */
     private static final long MAX_DEBT_NANOS = 2_000_000_000;
 
+    /** Late work reports again within this time, for as long as it is late. */
+    private static final long STARVATION_MILLIS = 3000;
+
+    private static final double SATURATED_UTILIZATION = 0.9;
+
+    /** Below this share of its cores, the node's own load is not the cause, and refusing it would not help. */
+    private static final double MIN_PROCESS_UTILIZATION = 0.5;
+
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
     private final Clock clock;
@@ -39,6 +47,7 @@ public final class BackgroundBudget {
     private boolean readsDelayed;
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long nextFreeNanos = Long.MIN_VALUE;
+    private volatile long starvationEndMillis = Long.MIN_VALUE;
 
     public BackgroundBudget(Clock clock) {
         this.clock = clock;
@@ -65,6 +74,23 @@ public final class BackgroundBudget {
     public synchronized boolean isExhausted() {
         advanceWindow();
         return readsDelayed || nextFreeNanos > clock.getMonotonicNanos();
+    }
+
+    /**
+     * Reports that running work will miss its deadline. The utilizations are those of {@link NodeEnvironment#getCpuUtilization} and
+     * {@link NodeEnvironment#getProcessCpuUtilization}.
+     */
+    public synchronized void reportLateWork(double cpuUtilization, double processCpuUtilization) {
+        advanceWindow();
+        if (processCpuUtilization >= MIN_PROCESS_UTILIZATION
+                && (cpuUtilization >= SATURATED_UTILIZATION || readsDelayed)) {
+            starvationEndMillis = clock.getMonotonicMillis() + STARVATION_MILLIS;
+        }
+    }
+
+    /** Returns true while work is late because of the node's own load, which the node's partitions then reduce. */
+    public boolean isStarved() {
+        return clock.getMonotonicMillis() < starvationEndMillis;
     }
 
     /** Returns a throttle for {@link #reserveCopy}. Sending and receiving each have one. */

@@ -89,6 +89,11 @@ public interface NodeEnvironment {
 
     BackgroundBudget getBackgroundBudget();
 
+    /** Background work that will miss its deadline calls this every second or so. Under load, the node then refuses some puts. */
+    default void reportLateWork() {
+        getBackgroundBudget().reportLateWork(getCpuUtilization(), getProcessCpuUtilization());
+    }
+
     /** Returns the shared loop for timeouts and retry delays. Its tasks must not block. */
     EventLoop getTimer();
 

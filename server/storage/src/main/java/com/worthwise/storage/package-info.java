@@ -30,7 +30,7 @@
  * <h2>Erasure</h2>
  *
  * <p>{@code Database.eraseObsoleteData} packs every blob file with garbage, sweeps the interned parts, waits for
- * earlier snapshots and cursors, compacts every table, replaces the manifest, and waits until the old files are
+ * earlier snapshots and cursors, compacts the table files with deletions or obsolete rows, replaces the manifest, and waits until the old files are
  * deleted. It rewrites nothing if the database is unchanged since the last call.
  */
 package com.worthwise.storage;

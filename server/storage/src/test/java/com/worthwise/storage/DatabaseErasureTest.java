@@ -84,6 +84,21 @@ class DatabaseErasureTest {
     }
 
     @Test
+    void keepsTheFilesOfATableThatHasNotChanged() {
+        database.eraseObsoleteData().join();
+        List<Path> earlierFiles = listDataFiles();
+        WriteBatch batch = new WriteBatch();
+        batch.delete(TABLES.getFirst(), toBytes("replaced"));
+        database.write(batch);
+
+        database.eraseObsoleteData().join();
+
+        assertThat(listDataFiles().stream().filter(file -> file.toString().endsWith(".sst")))
+                .filteredOn(earlierFiles::contains)
+                .hasSizeGreaterThanOrEqualTo(TABLES.size() - 1);
+    }
+
+    @Test
     void waitsForEarlierSnapshotsAndCursors() throws IOException {
         Database.Snapshot snapshot = database.createSnapshot();
         DatabaseReader.Cursor cursor = database.openCursor(TABLES.getFirst(), new byte[0], new byte[0]);

@@ -19,6 +19,7 @@ final class DatabaseContents implements SimulatedDisk.Contents {
     Rows flushedRows = new Rows(TreePMap.empty(), 0);
     boolean corrupt;
     boolean randomFlushEnabled = true;
+    boolean erasureWaitsForSnapshots;
     /** Each put stores a new array, so the identity of a value stands for one version of one row. */
     final Set<byte[]> damagedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 

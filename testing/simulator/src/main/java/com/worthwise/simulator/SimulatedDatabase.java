@@ -6,9 +6,11 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.simulator.DatabaseContents.Rows;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class SimulatedDatabase implements Database {
     private final DatabaseContents contents;
     private final Runnable flushHook;
     private final RandomGenerator random;
+    private final Set<CompletableFuture<Boolean>> snapshotClosures = new LinkedHashSet<>();
     private Rows rows;
     private boolean dirty;
     private boolean closed;
@@ -100,7 +103,11 @@ final class SimulatedDatabase implements Database {
     @Override
     public Snapshot createSnapshot() {
         checkOpen();
-        return new View(rows);
+        View view = new View(rows);
+        if (contents.erasureWaitsForSnapshots) {
+            snapshotClosures.add(view.closure);
+        }
+        return view;
     }
 
     @Override
@@ -120,7 +127,7 @@ final class SimulatedDatabase implements Database {
         try {
             verifyChecksums();
             flush();
-            return CompletableFuture.allOf();
+            return CompletableFuture.allOf(snapshotClosures.toArray(CompletableFuture<?>[]::new));
         } catch (DiskException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -175,6 +182,7 @@ final class SimulatedDatabase implements Database {
 
     private final class View implements Snapshot {
         private final Rows viewRows;
+        private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
 
         View(Rows viewRows) {
             this.viewRows = viewRows;
@@ -200,7 +208,10 @@ final class SimulatedDatabase implements Database {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            snapshotClosures.remove(closure);
+            closure.complete(true);
+        }
     }
 
     private final class RangeCursor implements Cursor {

@@ -76,6 +76,11 @@ public final class SimulatedDisk {
         ((DatabaseContents) getContents(path)).randomFlushEnabled = false;
     }
 
+    /** Makes an erasure of the database at {@code path} wait for the open snapshots, as that of a real one does. */
+    public void enableWaitForSnapshots(String path) {
+        ((DatabaseContents) getContents(path)).erasureWaitsForSnapshots = true;
+    }
+
     /** Returns the bytes of a file, or the flushed keys and values of a database. */
     public byte[] readPath(String path) {
         return getContents(path).readBytes();

@@ -174,7 +174,12 @@ final class BackupSession {
                     context.getNode().router().learnDescriptor(partition);
                     failuresByPartitionId.remove(partitionId);
                     ExportStream.Round round = new ExportStream.Round(
-                            roundNumber, newest.getSequence(), startMillis, timeline.getTimelineId(), damageMillis);
+                            roundNumber,
+                            newest.getSequence(),
+                            startMillis,
+                            timeline.getTimelineId(),
+                            damageMillis,
+                            response.getAppliedVersion());
                     List<CompletableFuture<Boolean>> exports = new ArrayList<>();
                     exports.add(streamsById
                             .computeIfAbsent(partitionId, _ -> new ExportStream(context, bucket, Role.LOG, partitions))

@@ -33,6 +33,7 @@ final class ExportStream {
     private final Bucket bucket;
     private final Role role;
     private final ChainTable table;
+    private final ExportSource sourceSelector = new ExportSource();
     private final LastFailure incrementFailure = new LastFailure();
     private final LastFailure baseFailure = new LastFailure();
 
@@ -41,16 +42,6 @@ final class ExportStream {
 
     private long baseSequence = Long.MAX_VALUE;
     private @Nullable ObjectChain finishedBase;
-    private int sourceIndex;
-
-    private @Nullable Round lastRound;
-
-    /** The first round after the last one without a manifest. A failure up to it can be that of the bucket. */
-    private long bucketRecoveryRoundNumber;
-
-    /** The round that started the last export of the current source if that has failed, and otherwise 0. */
-    private long failedRoundNumber;
-
     private boolean closed;
     private boolean lastBaseFailed;
 
@@ -75,8 +66,10 @@ final class ExportStream {
     /**
      * @param sequence that of the newest manifest at the start of the round
      * @param damageMillis a chain whose base is older can have a missing or damaged object
+     * @param appliedVersion that of the partition after the start of the round
      */
-    record Round(long number, long sequence, long startMillis, long timelineId, long damageMillis) {
+    record Round(
+            long number, long sequence, long startMillis, long timelineId, long damageMillis, long appliedVersion) {
         /** Returns true if each round from {@code earlier} on has written a manifest, or none could yet. */
         boolean followsManifestsSince(Round earlier) {
             return sequence == 0 || sequence - earlier.sequence >= number - earlier.number;
@@ -113,17 +106,10 @@ final class ExportStream {
     /**
      * Starts the exports that are due. The result completes when this round has nothing more to wait for, and never fails.
      *
-     * @param sources each has the {@code target_id} of a job as its replica ID. The next one is used after a failure, unless
-     *     the bucket has failed for the coordinator too. Only the current one has the journal of the chain
+     * @param sources each has the {@code target_id} of a job as its replica ID
      */
     CompletableFuture<Boolean> exportChanges(Round round, ByteString startKey, List<Replica> sources) {
-        if (lastRound != null && !round.followsManifestsSince(lastRound)) {
-            bucketRecoveryRoundNumber = round.number();
-        }
-        sourceIndex += failedRoundNumber > bucketRecoveryRoundNumber ? 1 : 0;
-        failedRoundNumber = 0;
-        lastRound = round;
-        Replica source = sources.get(sourceIndex % sources.size());
+        Replica source = sourceSelector.selectSource(round, sources);
         ObjectChain current = table.findChain(startKey);
         if (current == null) {
             return exportBase(round, source, false).thenCompose(_ -> exportIncrement(round, startKey, source));
@@ -183,15 +169,24 @@ final class ExportStream {
                     if (failure != null) {
                         return true;
                     }
+                    Round completeRound = status.hasChain()
+                            ? sourceSelector.findCompleteRound(
+                                    round, status.getChain().getVersion())
+                            : null;
                     boolean stored = status.hasChain()
                             && table.putChain(
                                     status.getChain().toBuilder()
                                             .setTimelineId(round.timelineId())
                                             .setBaseMillis(previous.getBaseMillis())
-                                            .setCompleteMillis(round.startMillis())
+                                            .setCompleteMillis(
+                                                    completeRound != null
+                                                            ? completeRound.startMillis()
+                                                            : Math.max(
+                                                                    previous.getCompleteMillis(),
+                                                                    previous.getBaseMillis()))
                                             .build(),
                                     // A flush waits for the chain that replaces it.
-                                    round.mayBeDamaged(previous) ? 0 : round.number(),
+                                    completeRound == null || round.mayBeDamaged(previous) ? 0 : completeRound.number(),
                                     revision);
                     if (usesNewBase && (stored || !status.hasChain())) {
                         finishedBase = null;
@@ -209,7 +204,6 @@ final class ExportStream {
 
     private CompletableFuture<BackupJobStatus> runExport(
             Round round, Replica source, BackupJob.Export.Builder export, LastFailure lastFailure) {
-        int usedIndex = sourceIndex;
         return context.runJob(
                         bucket,
                         source.getAddress(),
@@ -221,8 +215,8 @@ final class ExportStream {
                 .thenCompose(status ->
                         requireVisible(status.getChain(), export.getPrevious()).thenApply(_ -> status))
                 .whenComplete((_, failure) -> {
-                    if (failure != null && usedIndex == sourceIndex) {
-                        failedRoundNumber = round.number();
+                    if (failure != null) {
+                        sourceSelector.recordFailure(round, source);
                     }
                 });
     }

@@ -34,6 +34,8 @@ public final class BackupPeers {
     /** After a restart, the lag can be too high by this much until the bucket or a peer has responded. */
     private static final long SAVE_INTERVAL_MILLIS = 60_000;
 
+    private static final long CLOCK_SAMPLE_LIFETIME_MILLIS = 60_000;
+
     private final NodeEnvironment environment;
     private final Clock clock;
     private final String url;
@@ -44,7 +46,20 @@ public final class BackupPeers {
     private boolean saving;
     private boolean hasWrongClock;
 
-    private record Peer(BackupPeerReport report, long receivedMillis) {}
+    private record Peer(BackupPeerReport report, long receivedMillis, ClockSample clock) {}
+
+    /** {@code offsetMillis} is a peer's wall clock minus this node's monotonic one. The delay of a report lowers it. */
+    private record ClockSample(long offsetMillis, long receivedMillis) {
+        /** Returns this sample if {@code next} is probably only a delayed one. */
+        ClockSample selectSample(ClockSample next) {
+            long delayMillis = offsetMillis - next.offsetMillis;
+            return delayMillis > 0
+                            && delayMillis < REPORT_LIFETIME.toMillis()
+                            && next.receivedMillis - receivedMillis < CLOCK_SAMPLE_LIFETIME_MILLIS
+                    ? this
+                    : next;
+        }
+    }
 
     BackupPeers(NodeEnvironment environment, Optional<URI> url) {
         this.environment = environment;
@@ -77,7 +92,14 @@ public final class BackupPeers {
 
     /** Returns the response to {@code report}. */
     public synchronized BackupProgress recordReport(BackupPeerReport report) {
-        peersByAddress.put(report.getAddress(), new Peer(report, clock.getMonotonicMillis()));
+        long nowMillis = clock.getMonotonicMillis();
+        ClockSample sample = new ClockSample(report.getWallClockMillis() - nowMillis, nowMillis);
+        peersByAddress.compute(
+                report.getAddress(),
+                (_, known) -> new Peer(
+                        report,
+                        nowMillis,
+                        known == null ? sample : known.clock().selectSample(sample)));
         adoptProgress(report.getProgress());
         return progress;
     }
@@ -124,9 +146,7 @@ public final class BackupPeers {
         long nowMillis = clock.getMonotonicMillis();
         long[] times = LongStream.concat(
                         LongStream.of(ownMillis),
-                        listPeers().stream()
-                                .mapToLong(
-                                        peer -> peer.report().getWallClockMillis() + nowMillis - peer.receivedMillis()))
+                        listPeers().stream().mapToLong(peer -> peer.clock().offsetMillis() + nowMillis))
                 .sorted()
                 .toArray();
         long medianMillis = Math.clamp(ownMillis, times[(times.length - 1) / 2], times[times.length / 2]);

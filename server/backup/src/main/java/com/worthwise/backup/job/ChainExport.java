@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.ObjectReference;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -28,15 +29,22 @@ import java.util.function.Supplier;
 final class ChainExport {
     private static final int OBJECT_BYTES = 2 << 20;
 
+    /** An increment is late once its reads have taken this long, and two intervals. Uploads do not count, so no bucket delays a write. */
+    private static final Duration MAX_READ_TIME = Duration.ofSeconds(20);
+
     private final Bucket bucket;
     private final BackupJob.Export request;
     private final LongFunction<Duration> basePacer;
     private final LongConsumer progress;
+    private final NodeEnvironment environment;
     private final Clock clock;
     private final Duration interval;
     private final List<ObjectReference> objects;
     private long totalBytes;
     private long throughVersion;
+
+    /** The time that the reads of the objects have taken, with their waits for a thread. */
+    private long readMillis;
 
     /** When the latest reader was opened. */
     private long openMillis;
@@ -51,13 +59,14 @@ final class ChainExport {
             BackupJob.Export request,
             LongFunction<Duration> basePacer,
             LongConsumer progress,
-            Clock clock,
+            NodeEnvironment environment,
             Duration interval) {
         this.bucket = bucket;
         this.request = request;
         this.basePacer = basePacer;
         this.progress = progress;
-        this.clock = clock;
+        this.environment = environment;
+        clock = environment.getClock();
         this.interval = interval;
         objects = new ArrayList<>(request.getPrevious().getObjectsList());
         totalBytes = request.getPrevious().getTotalBytes();
@@ -109,7 +118,7 @@ final class ChainExport {
         // A reader that has taken a later snapshot continues beyond this version, and must overtake the writes.
         long pacedVersion = reader.describeChain().getVersion();
         return bucket.tasks()
-                .repeatStep(() -> bucket.runOnExecutor(() -> readObject(reader))
+                .repeatStep(() -> readNextObject(reader)
                         .thenCompose(object -> object.isEmpty()
                                 ? CompletableFuture.completedFuture(false)
                                 : uploadObject(
@@ -122,6 +131,16 @@ final class ChainExport {
                                 request.hasPrevious() ? request.getPrevious().getBaseBytes() : totalBytes)
                         .build())
                 .whenComplete((_, _) -> bucket.executor().execute(reader::close));
+    }
+
+    private CompletableFuture<ByteString> readNextObject(BackupReplica.BlockReader reader) {
+        long startMillis = clock.getMonotonicMillis();
+        return bucket.runOnExecutor(() -> readObject(reader)).whenComplete((_, _) -> {
+            readMillis += clock.getMonotonicMillis() - startMillis;
+            if (request.hasPrevious() && readMillis > Math.max(MAX_READ_TIME.toMillis(), 2 * interval.toMillis())) {
+                environment.reportLateWork();
+            }
+        });
     }
 
     /** Concatenated messages parse as one, so the object needs no array of its size, which G1 would treat as humongous. */

@@ -122,7 +122,7 @@ public final class JobRunner {
                                 request.getExport(),
                                 this::reserveBaseUpload,
                                 progress,
-                                context.getClock(),
+                                context.getNode().environment(),
                                 context.getSettings().interval())
                         .exportReplica(getReplica(request))
                         .thenAccept(chain -> chain.ifPresent(status::setChain));

@@ -18,9 +18,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A base of 30 objects takes 150 s of simulated time, and an object without pacing takes up to 0.4 s. */
 class ChainExportTest {
@@ -48,22 +51,40 @@ class ChainExportTest {
                 .isEqualTo(BASE_BLOCK_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowReadsOfAnIncrementReduceTheLoadButASlowBucketDoesNot(boolean readsSlowly) {
+        simulation.setCpuUtilization(1);
+        Executor slowExecutor = task -> node.getTimer().schedule(Duration.ofSeconds(1), task);
+
+        exportChain(
+                BackupJob.Export.newBuilder()
+                        .setPrevious(ObjectChain.getDefaultInstance())
+                        .build(),
+                () -> BASE_BLOCK_COUNT,
+                readsSlowly ? slowExecutor : node.getWorkerExecutor(),
+                Duration.ofMillis(readsSlowly ? 20 : 10_000));
+
+        assertThat(node.getBackgroundBudget().isStarved()).isEqualTo(readsSlowly);
+    }
+
     private ObjectChain exportBase(LongSupplier version) {
+        return exportChain(
+                BackupJob.Export.getDefaultInstance(), version, node.getWorkerExecutor(), Duration.ofMillis(400));
+    }
+
+    private ObjectChain exportChain(
+            BackupJob.Export request, LongSupplier version, Executor executor, Duration maxLatency) {
         SimulatedObjectStore store = new SimulatedObjectStore();
-        store.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofMillis(400), false));
+        store.setFaults(new SimulatedObjectStore.Faults(0, maxLatency, false));
         Bucket bucket = new Bucket(
                 URI.create("s3://bucket"),
                 store.createClient(node),
                 new Tasks(node.getTimer(), node.createRandom()),
-                node.getWorkerExecutor(),
+                executor,
                 node.getMeterRegistry().counter("uploaded"));
-        ChainExport export = new ChainExport(
-                bucket,
-                BackupJob.Export.getDefaultInstance(),
-                _ -> Duration.ofSeconds(5),
-                _ -> {},
-                node,
-                Duration.ofSeconds(5));
+        ChainExport export =
+                new ChainExport(bucket, request, _ -> Duration.ofSeconds(5), _ -> {}, node, Duration.ofSeconds(5));
         CompletableFuture<Optional<ObjectChain>> chain = export.exportReplica(new Replica(version));
         simulation.runUntil("the base", Duration.ofHours(1), chain::isDone);
         return chain.join().orElseThrow();

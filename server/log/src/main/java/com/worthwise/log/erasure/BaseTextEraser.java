@@ -30,6 +30,9 @@ public final class BaseTextEraser {
     /** The uncompressed size of the base texts that are read in one batch. */
     private static final int READ_BATCH_BYTES = 256 << 10;
 
+    /** A base text can have more than its chunks. */
+    private static final int READ_BATCH_TEXT_COUNT = 32;
+
     private final Database database;
 
     /** The base texts to replace, the tombstones to rewrite, and the start key of the next step, or null after the last row. */
@@ -88,7 +91,7 @@ public final class BaseTextEraser {
                     candidates.add(new Candidate(key, row));
                     candidateBytes += value.length + row.getDelta().getBaseBytes();
                 }
-                if (candidateBytes >= READ_BATCH_BYTES) {
+                if (candidateBytes >= READ_BATCH_BYTES || candidates.size() == READ_BATCH_TEXT_COUNT) {
                     replacementBytes += eraseCandidates(snapshot, candidates, replacements);
                     candidateBytes = 0;
                 }

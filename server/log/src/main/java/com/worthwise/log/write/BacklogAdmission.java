@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import com.worthwise.protocol.text.ChunkList;
+import com.worthwise.runtime.BackgroundBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -37,14 +38,19 @@ final class BacklogAdmission {
     private static final long BULK_WINDOW_PERCENT = 60;
 
     private final WriteLimits limits;
+    private final BackgroundBudget backgroundBudget;
     private final PartitionState state;
     private final BacklogTracker tracker;
     private final Deque<Reservation> reservations = new ArrayDeque<>();
     /** At least the version of the latest bulk put. */
     private long lastBulkVersion;
 
-    BacklogAdmission(WriteLimits limits, PartitionState state, BacklogTracker tracker) {
+    private long starvedPutCount;
+
+    BacklogAdmission(
+            WriteLimits limits, BackgroundBudget backgroundBudget, PartitionState state, BacklogTracker tracker) {
         this.limits = limits;
+        this.backgroundBudget = backgroundBudget;
         this.state = state;
         this.tracker = tracker;
     }
@@ -71,6 +77,11 @@ final class BacklogAdmission {
     boolean isNearBound() {
         long chunkCount = tracker.getChunkCount();
         return computeWorkspaceLimit(chunkCount) - chunkCount <= EXACT_HEADROOM_CHUNK_COUNT;
+    }
+
+    /** While the node's load makes its erasure or backup late, every second put is refused. */
+    private boolean yieldsToBackgroundWork() {
+        return backgroundBudget.isStarved() && starvedPutCount++ % 2 == 0;
     }
 
     private long computeWorkspaceLimit(long partitionChunkCount) {
@@ -110,7 +121,7 @@ final class BacklogAdmission {
         @Nullable
         Outcome admitOperation(WriteOperation operation, Decision decision, boolean deferrable) {
             tracker.getReplicaLags().recordOfferedWrite(nowMillis);
-            if (operation.hasPut() && !fitsCongestionWindows(operation)) {
+            if (operation.hasPut() && (yieldsToBackgroundWork() || !fitsCongestionWindows(operation))) {
                 return Outcome.STORE_LAGGING;
             }
             long operationBytes = BulkWindow.estimatePacedBytes(operation, decision);

@@ -107,7 +107,7 @@ public final class LeaderWriter {
                 this::proposeQueuedWrites);
         statistics = new WriteStatistics(clock.getMonotonicMillis());
         tracker = new BacklogTracker(state.getApplied(), context.limits(), state.getBacklogSummary(), historyVersion);
-        admission = new BacklogAdmission(context.limits(), state, tracker);
+        admission = new BacklogAdmission(context.limits(), context.backgroundBudget(), state, tracker);
         lastProposalNanos = clock.getMonotonicNanos() - MIN_TICK_INTERVAL_NANOS;
     }
 

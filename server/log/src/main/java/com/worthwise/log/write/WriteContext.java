@@ -2,6 +2,7 @@ package com.worthwise.log.write;
 
 import com.worthwise.log.evaluation.RuleSet;
 import com.worthwise.protocol.message.WriteResult;
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.Clock;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 public record WriteContext(
         Clock clock,
         DoubleSupplier cpuUtilization,
+        BackgroundBudget backgroundBudget,
         Executor workers,
         Supplier<RuleSet> rules,
         WriteLimits limits,

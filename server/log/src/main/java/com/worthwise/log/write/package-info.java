@@ -42,7 +42,8 @@
  *       {@code backlog.max_store_lag_versions}, or if one replica trails by 20 s and would fall further behind
  *       ({@link ReplicaLags}). Only the configured bounds apply to a store that is down and to a stalled
  *       embedder.
- *   <li>A put gets {@code STORE_LAGGING} if a store shard of the document is congested and its window is full.
+ *   <li>A put gets {@code STORE_LAGGING} if a store shard of the document is congested and its window is full. Every
+ *       second put does while the load of the leader's node makes its erasure or backup late.
  * </ul>
  *
  * <p>A shard is congested if its best replica advances, but has trailed by {@code backlog.max_store_lag} for 2 s.

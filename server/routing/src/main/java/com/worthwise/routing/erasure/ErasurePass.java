@@ -30,16 +30,19 @@ final class ErasurePass {
     private final EventLoop loop;
     private final Supplier<List<ErasureTarget>> targetSource;
     private final KeyRange range;
-    private final int maxRunningCount;
     private final Predicate<ErasureTarget> startPermit;
     private final long startWallClockMillis;
     private final Set<ErasureTarget> erasedTargets = ConcurrentHashMap.newKeySet();
+    /** Erased targets that are due again, because another one has blocked the pass. */
+    private final Set<ErasureTarget> repeatedTargets = new HashSet<>();
+
     private final Set<ErasureTarget> runningTargets = new HashSet<>();
     private final Map<ErasureTarget, Failure> failures = new ConcurrentHashMap<>();
     private List<ErasureTarget> knownTargets = List.of();
     /** Counts the events after which the shared targets must be erased again. */
     private long changeCount;
 
+    private int maxRunningCount;
     private boolean cancelled;
 
     private record Failure(String reason, int count, long wallClockMillis, long retryMillis) {}
@@ -107,6 +110,15 @@ final class ErasurePass {
                         .anyMatch(failure -> failure != null && failure.wallClockMillis() >= wallClockMillis);
     }
 
+    void setMaxRunningCount(int maxRunningCount) {
+        this.maxRunningCount = maxRunningCount;
+    }
+
+    /** Erases the erased replicas again, and then the shared files. The remaining replicas keep their progress. */
+    void repeatErasures() {
+        erasedTargets.stream().filter(target -> !target.isShared()).forEach(repeatedTargets::add);
+    }
+
     void cancelPass() {
         cancelled = true;
     }
@@ -118,20 +130,24 @@ final class ErasurePass {
             knownTargets = targets;
             Set<ErasureTarget> current = new HashSet<>(targets);
             erasedTargets.retainAll(current);
+            repeatedTargets.retainAll(current);
             failures.keySet().retainAll(current);
             invalidateSharedTargets();
         }
         targets.stream().filter(target -> !target.isShared()).forEach(this::startIfDue);
         if (runningTargets.stream().allMatch(failures::containsKey)
                 && targets.stream()
-                        .noneMatch(target ->
-                                !target.isShared() && needsErasure(target) && !failures.containsKey(target))) {
+                        .noneMatch(target -> !target.isShared() && isDue(target) && !failures.containsKey(target))) {
             targets.stream().filter(ErasureTarget::isShared).forEach(this::startIfDue);
         }
     }
 
     private boolean needsErasure(ErasureTarget target) {
         return !erasedTargets.contains(target) && target.mayHoldKeys(range);
+    }
+
+    private boolean isDue(ErasureTarget target) {
+        return needsErasure(target) || repeatedTargets.contains(target);
     }
 
     private void startIfDue(ErasureTarget target) {
@@ -142,10 +158,10 @@ final class ErasurePass {
                 .count();
         if (cancelled
                 || runningCount >= maxRunningCount
-                || !needsErasure(target)
+                || !isDue(target)
                 || (previous != null && clock.getMonotonicMillis() < previous.retryMillis())
                 || runningTargets.contains(target)
-                || (previous == null && !startPermit.test(target))) {
+                || (previous == null && needsErasure(target) && !startPermit.test(target))) {
             return;
         }
         runningTargets.add(target);
@@ -158,7 +174,12 @@ final class ErasurePass {
                     failures.remove(target);
                     if (!target.isShared()) {
                         invalidateSharedTargets();
-                        erasedTargets.add(target);
+                        repeatedTargets.remove(target);
+                        if (erasedTargets.add(target)
+                                && knownTargets.stream().noneMatch(other -> !other.isShared() && needsErasure(other))) {
+                            // Nothing blocks the pass any more, and the next one follows at once.
+                            repeatedTargets.clear();
+                        }
                     } else if (changeCount == changeCountAtStart) {
                         erasedTargets.add(target);
                     }

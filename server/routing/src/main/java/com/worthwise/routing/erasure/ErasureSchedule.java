@@ -39,6 +39,12 @@ final class ErasureSchedule {
         bytesPerMillisecond = Math.max(MIN_BYTES_PER_MILLISECOND, totalBytes / (double) Math.max(1, durationMillis));
     }
 
+    /** Returns true if a pass has outlasted its schedule, and needs more than {@code remainingMillis} at its rate so far. */
+    static boolean isLate(long maxDelayMillis, long elapsedMillis, double progress, long remainingMillis) {
+        return (double) elapsedMillis > MAX_SLOWDOWN * (double) maxDelayMillis / DURATION_DIVISOR
+                && (double) elapsedMillis * (1 - progress) > progress * (double) remainingMillis;
+    }
+
     /** Returns true, and charges {@code target}, if its erasure is due. */
     boolean tryStartErasure(ErasureTarget target) {
         double dueMillis = Math.min((double) durationMillis, (double) startedBytes / bytesPerMillisecond);

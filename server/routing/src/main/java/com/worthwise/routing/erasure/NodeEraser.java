@@ -69,6 +69,10 @@ public final class NodeEraser implements ControllerLink.Participant {
     private volatile @Nullable RequestedPass requested;
     private volatile Optional<String> blockedReason = Optional.empty();
     private @Nullable ErasurePass periodicPass;
+
+    /** The age of the periodic pass when it last repeated its erasures, or 0. */
+    private long repeatElapsedMillis;
+
     private @Nullable ErasurePass receiptPass;
     private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
 
@@ -192,6 +196,7 @@ public final class NodeEraser implements ControllerLink.Participant {
                         maxDelayMillis,
                         ageMillis < 0 ? 0 : maxDelayMillis - ageMillis);
                 periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY, schedule::tryStartErasure);
+                repeatElapsedMillis = 0;
                 periodicPass.startErasures();
             }
             return;
@@ -200,13 +205,16 @@ public final class NodeEraser implements ControllerLink.Participant {
         if (pass.isComplete()) {
             periodicPass = null;
             recordCompletion(pass, record.getOperationId());
-        } else if (getElapsedMillis(pass) >= maxDelayMillis / 2
-                && pass.isBlockedSince(getNowMillis() - maxDelayMillis / 4)) {
-            // The other targets are due again. A pass that is only slow continues, because a new one would be no
-            // faster.
-            LOGGER.warn("restarting an incomplete erasure: {}", pass.getWaitReason());
-            pass.cancelPass();
-            periodicPass = null;
+        } else if (pass.isBlockedSince(getNowMillis() - maxDelayMillis / 4)) {
+            if (getElapsedMillis(pass) - repeatElapsedMillis >= maxDelayMillis / 2) {
+                LOGGER.warn("erasing the other replicas again beside an incomplete erasure: {}", pass.getWaitReason());
+                repeatElapsedMillis = getElapsedMillis(pass);
+                pass.repeatErasures();
+            }
+        } else if (ErasureSchedule.isLate(
+                maxDelayMillis, getElapsedMillis(pass), pass.getProgress(), maxDelayMillis - getAgeMillis())) {
+            pass.setMaxRunningCount(REQUESTED_CONCURRENCY);
+            environment.reportLateWork();
         }
     }
 

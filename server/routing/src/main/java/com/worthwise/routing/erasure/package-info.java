@@ -10,7 +10,9 @@
  *   <li>The periodic pass erases all replicas, 2 at a time, and needs no controller. It starts after three quarters of
  *       {@code erasure.max_delay}, or half if that is at most 2 h, less a random twelfth at most. It starts earlier if
  *       the last pass took over half of the remaining time. The file {@code erasure} keeps the time across restarts.
- *       {@link ErasureSchedule} spreads the replicas by size, and each is rewritten at full speed.
+ *       {@link ErasureSchedule} spreads the replicas by size, and each is rewritten at full speed. A pass that would miss
+ *       its deadline erases 4 at a time, and reports itself to the {@code BackgroundBudget} as late. One that a failing
+ *       replica blocks erases the others again after each half of the delay.
  *   <li>A compaction erases all replicas, or those whose files can hold its workspace, 4 at a time. Heartbeat responses
  *       request it, and compactions run in the order of their start.
  *   <li>A node whose last completed compaction is not the latest erases all replicas, or those of one workspace if it
@@ -29,7 +31,8 @@
  *
  * <p>A replica first asks its partition's leader for the committed version, linearizably, and waits until it has
  * applied that. Erasing a database rewrites the files that hold obsolete keys or values, unless it has had no write
- * since its last erasure.
+ * since its last erasure. Base texts are examined only in the documents that have changed since the last erasure of
+ * the open replica.
  *
  * <ul>
  *   <li>A log replica purges the rows of deleted workspaces, overwrites the unused text of base pages, and erases its
@@ -58,6 +61,7 @@
  * raft/wal-salvage *         commands after a damaged one; deleted once the replica has recovered
  * raft/damaged *             a damaged database, as is raft/state/ID without a record; deleted once replaced
  * raft/split *               the first state of a split's child; installed or deleted by the child's replica
+ * backup-journals.tmp *      changes that wait for the backup; deleted after the next increment, or after 30 s
  * transfers.tmp *            files that are being sent or received; deleted at the end of the copy
  * raft/state/staging         a database that is being created; gone after that step or the next start
  * raft/DIRECTORY/deleted     a database that is being deleted; gone after that step or the next start

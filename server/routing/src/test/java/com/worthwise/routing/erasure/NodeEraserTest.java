@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeEraserTest {
     private static final Duration MAX_DELAY = Duration.ofMinutes(10);
@@ -111,20 +112,44 @@ class NodeEraserTest {
         }
     }
 
-    @Test
-    void slowPassContinuesAfterAnEarlyFailure() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void slowPassContinuesAfterFailures(int failureCount) {
         Target slow = new Target("slow", false);
         slow.duration = MAX_DELAY.multipliedBy(6).dividedBy(10);
-        slow.remainingFailureCount = 1;
+        slow.remainingFailureCount = failureCount;
         targets.add(slow);
         node.crash();
         startNode();
 
-        simulation.runUntil("the slow erasure has ended", MAX_DELAY.multipliedBy(2), () -> slow.erasureCount > 0);
+        simulation.runUntil("the slow erasure has ended", MAX_DELAY.multipliedBy(3), () -> slow.erasureCount > 0);
         simulation.runFor(ERASURE_DURATION.multipliedBy(2));
 
         assertThat(node.getMeterRegistry().counter("worthwise.erasure.passes").count())
                 .isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0.95,false", "100,0.3,false", "100,0.95,true"})
+    void onlyAPassThatTheLoadMakesLateReducesTheLoad(int durationSeconds, double cpuUtilization, boolean expected) {
+        simulation.setCpuUtilization(cpuUtilization);
+        for (int index = 0; index < 12; index++) {
+            Target target = new Target("replica " + index, false);
+            target.duration = Duration.ofSeconds(durationSeconds);
+            targets.add(target);
+        }
+        node.crash();
+        startNode();
+
+        boolean starved = false;
+        while (node.getMeterRegistry().counter("worthwise.erasure.passes").count() == 0) {
+            simulation.runFor(Duration.ofSeconds(1));
+            starved |= node.getBackgroundBudget().isStarved();
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(starved).isEqualTo(expected);
+        assertThat(node.getBackgroundBudget().isStarved()).isFalse();
     }
 
     @Test

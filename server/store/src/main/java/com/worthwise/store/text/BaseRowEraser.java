@@ -24,6 +24,8 @@ final class BaseRowEraser {
     /** The documents that are read in one batch have about this many chunks. */
     private static final int READ_BATCH_CHUNK_COUNT = 256;
 
+    private static final int READ_BATCH_ROW_COUNT = 64;
+
     private final ReplicaHandle replica;
     private final long erasedVersion;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -64,7 +66,7 @@ final class BaseRowEraser {
                     textKeys.add(TextDeltas.createRowKey(key));
                     chunkCount += DocumentRows.getChunkCount(rowStart);
                 }
-                if (chunkCount >= READ_BATCH_CHUNK_COUNT) {
+                if (chunkCount >= READ_BATCH_CHUNK_COUNT || textKeys.size() >= READ_BATCH_ROW_COUNT) {
                     replacementBytes += prepareDocuments(snapshot, textKeys, replacements);
                     chunkCount = 0;
                 }

@@ -81,6 +81,10 @@ class BackupPaceSimulationTest {
                                         .toArray()))));
         source.putDocument("notes", "secret", Map.of("title", SECRET, "text", "a page"));
         bucket.setFaults(SimulatedObjectStore.Faults.FULL);
+        source.cluster
+                .getSimulation()
+                .getDisk(SimulatedCluster.getAddress("node-1"))
+                .enableWaitForSnapshots("raft/state/1");
         source.changeBackupUrl(URL);
         source.restartNode("node-1");
         source.cluster.waitFor(Duration.ofSeconds(30));
