@@ -13,6 +13,7 @@ import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.Disk;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.disk.Table;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
@@ -66,6 +67,10 @@ public final class RaftCluster {
     private record Slot(long groupId, long position) {}
 
     public final Simulation simulation;
+
+    /** Applies to the nodes that start later. */
+    boolean newestClusterVersion;
+
     final SimulatedNetwork network;
     final FakeController controller = new FakeController();
     private final Settings settings;
@@ -121,6 +126,11 @@ public final class RaftCluster {
 
     public void startNode(String address) {
         SimulatedNode node = simulation.startNode(address, settings);
+        if (newestClusterVersion) {
+            node.getDisk()
+                    .getClusterVersion()
+                    .raiseVersions(ClusterVersion.SUPPORTED.newest(), ClusterVersion.SUPPORTED.newest());
+        }
         StateMachineFactory<HistoryMachine> factory = new StateMachineFactory<>() {
             @Override
             public RowFormat getRowFormat() {

@@ -8,6 +8,7 @@ import static com.worthwise.consensus.RaftCluster.FOUNDERS;
 import static com.worthwise.consensus.RaftCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.consensus.replica.ConsensusSettings;
 import com.worthwise.protocol.message.ChangeMembershipRequest.Action;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.runtime.settings.Settings;
@@ -32,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RandomFaultTest {
     private static final List<String> ADDRESSES = List.of(A, B, C, D, "e:1");
     private static final int STEP_COUNT = 60;
+    private static final Settings SPILLED_LOGS = Settings.DEFAULTS
+            .with(ConsensusSettings.MAX_RETAINED_BYTES, "256KiB")
+            .with(ConsensusSettings.WAL_CHECKPOINT_BYTES, "1MiB");
 
     private final List<Long> groupIds = new ArrayList<>(List.of(GROUP));
     private final Map<String, SimulatedDisk> backupsByAddress = new HashMap<>();
@@ -40,6 +44,7 @@ final class RandomFaultTest {
     private RandomGenerator random;
     private String staleAddress;
     private int maxRequestIntervalMillis = 10;
+    private boolean spillsEntries;
     private boolean clientsRunning;
     private int confirmedReadCount;
 
@@ -56,6 +61,15 @@ final class RandomFaultTest {
         runScenario(seed, RandomFaultTest::injectLongFault);
     }
 
+    /** The heap holds a few commands, and the index of many spilled ones. */
+    @ParameterizedTest
+    @MethodSource("com.worthwise.consensus.RaftCluster#listSeeds")
+    void losesNothingWhenFollowersGetSpilledEntries(long seed) {
+        spillsEntries = true;
+        maxRequestIntervalMillis = 50;
+        runScenario(seed, seed % 2 == 0 ? RandomFaultTest::injectShortFault : RandomFaultTest::injectLongFault);
+    }
+
     @Test
     void repeatsARunExactly() {
         assertThat(new RandomFaultTest().runScenario(1, RandomFaultTest::injectShortFault))
@@ -63,7 +77,9 @@ final class RandomFaultTest {
     }
 
     private long runScenario(long seed, Consumer<RandomFaultTest> faultStep) {
-        cluster = new RaftCluster(seed, seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
+        cluster = new RaftCluster(
+                seed, spillsEntries ? SPILLED_LOGS : seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
+        cluster.newestClusterVersion = spillsEntries;
         cluster.simulation.setCpuUtilization(seed % 4 == 3 ? 1 : 0);
         random = cluster.simulation.getRandom();
         ADDRESSES.subList(FOUNDERS.size(), ADDRESSES.size()).forEach(cluster::startNode);
@@ -213,7 +229,7 @@ final class RandomFaultTest {
         for (String address : ADDRESSES) {
             HistoryMachine machine = cluster.findMachine(groupId, address);
             if (machine != null && machine.group.isLeader()) {
-                cluster.proposeCommand(groupId, address, random.nextInt(300));
+                cluster.proposeCommand(groupId, address, random.nextInt(spillsEntries ? 20_000 : 300));
                 startReads(groupId, machine);
             }
         }

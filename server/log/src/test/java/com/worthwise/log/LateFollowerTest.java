@@ -75,6 +75,29 @@ final class LateFollowerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void restartedLogReplicaCatchesUpWithoutAStateCopyOrUnboundedHeap(long seed) {
+        startCluster(seed);
+        cluster.simulation.runFor(Duration.ofMillis(2000 + seed * 300));
+        cluster.crashNode(follower);
+        List<Change> current = writeRounds();
+        cluster.startNode(follower);
+        cluster.getNode(follower).getDisk().getClusterVersion().raiseVersions(5, 5);
+        cluster.waitUntil("the follower serves", () -> {
+            assertThat(cluster.getNode(follower)
+                            .getMeterRegistry()
+                            .get("worthwise.raft.retained.bytes")
+                            .gauge()
+                            .value())
+                    .isLessThan(512 << 10);
+            return cluster.isServing(follower, PARTITION_ID);
+        });
+
+        assertThat(countCopiedBytes()).isZero();
+        assertThat(listChanges(fetchBatches(follower, 0))).isEqualTo(current);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void followersReadRowsIfTheHistoryIsErasedOrDamaged(boolean damaged) {
         startCluster(1);

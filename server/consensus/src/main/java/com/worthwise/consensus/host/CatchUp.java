@@ -46,11 +46,22 @@ final class CatchUp {
     /** After this many consecutive failures of a state copy, the status names their cause. */
     private static final int REPORTED_FAILURE_COUNT = 30;
 
+    private static final int APPLYING_CLUSTER_VERSION = 5;
+
+    /** Applies committed entries while the replica takes no part in Raft. */
+    interface Replay {
+        boolean canReplayCommands();
+
+        /** Applies and frees the entries through {@code committedIndex}. */
+        void replayThrough(long committedIndex);
+    }
+
     private final ReplicaContext context;
     private final LogContent content;
     private final ReplicaState state;
     private final StateImport stateImport;
     private final SplitHandover handover;
+    private final Replay replay;
     private final CopyPipeline pipeline;
     private final String logAddress;
     private final LogPosition target;
@@ -74,6 +85,7 @@ final class CatchUp {
             ReplicaState state,
             StateImport stateImport,
             SplitHandover handover,
+            Replay replay,
             String logAddress,
             LogPosition target,
             Consumer<Boolean> resultListener) {
@@ -82,6 +94,7 @@ final class CatchUp {
         this.state = state;
         this.stateImport = stateImport;
         this.handover = handover;
+        this.replay = replay;
         this.pipeline = new CopyPipeline(context);
         this.logAddress = logAddress;
         this.target = target;
@@ -151,6 +164,9 @@ final class CatchUp {
                 .setGroupId(context.groupId())
                 .setPrevious(content.getPositionAt(previousIndex))
                 .setTarget(target)
+                .setAppliesCommitted(
+                        context.host().environment.getDisk().getClusterVersion().isActive(APPLYING_CLUSTER_VERSION)
+                                && replay.canReplayCommands())
                 .build();
         awaitResult(
                 context.getTransport().call(logAddress, ConsensusMethods.FETCH_LOG, request, LOG_TIMEOUT),
@@ -178,7 +194,11 @@ final class CatchUp {
                     context.log().appendEntry(entry);
                 }
             }
-            copyLog(previousIndex + response.getEntriesCount());
+            long lastIndex = previousIndex + response.getEntriesCount();
+            if (response.getCommitted() && replay.canReplayCommands()) {
+                replay.replayThrough(lastIndex);
+            }
+            copyLog(lastIndex);
         } else if (previousIndex > content.getCommitIndex()) {
             copyLog(content.getCommitIndex());
         } else {

@@ -6,6 +6,7 @@ import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.FetchLogResponse;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.FetchStateResponse;
+import com.worthwise.consensus.message.LogPosition;
 import com.worthwise.consensus.message.ReadRowsResponse;
 import com.worthwise.consensus.microraft.Replication;
 import com.worthwise.consensus.replica.LogContent;
@@ -34,18 +35,27 @@ final class CopySource {
             return;
         }
         long previousIndex = request.getPrevious().getIndex();
-        int previousTerm = content.getTermAt(previousIndex);
+        LogPosition beforeEntries = content.findPositionBeforeEntries();
+        int previousTerm = beforeEntries != null && beforeEntries.getIndex() == previousIndex
+                ? beforeEntries.getTerm()
+                : content.getTermAt(previousIndex);
         FetchLogResponse.Builder batch = FetchLogResponse.newBuilder().setTerm(content.getTerm());
         int targetTerm = content.getTermAt(request.getTarget().getIndex());
-        // A snapshot covers the target also if another entry was committed at its index. The receiver holds
-        // all entries on its heap until it applies them, so it gets no spilled ones.
+        // Only a receiver that applies the spilled entries has the heap for them.
+        boolean spilled = previousIndex < content.getSpilledIndex();
+        // A snapshot covers the target also if another entry was committed at its index.
         if (previousTerm == LogContent.UNKNOWN_TERM
-                || previousIndex < content.getSpilledIndex()
+                || (spilled && !request.getAppliesCommitted())
                 || targetTerm != request.getTarget().getTerm()) {
             batch.setSnapshot(content.getSnapshot());
         } else if (previousTerm == request.getPrevious().getTerm()) {
-            batch.addAllEntries(content.listEntries(
-                    previousIndex + 1, request.getTarget().getIndex(), Replication.MAX_BATCH_BYTES));
+            batch.setCommitted(spilled)
+                    .addAllEntries(context.log()
+                            .readEntries(
+                                    previousIndex + 1, request.getTarget().getIndex(), Replication.MAX_BATCH_BYTES));
+            if (spilled && batch.getEntriesCount() == 0) {
+                batch.setSnapshot(content.getSnapshot());
+            }
         }
         response.complete(batch.build());
     }

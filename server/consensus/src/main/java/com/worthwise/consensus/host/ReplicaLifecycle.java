@@ -65,7 +65,7 @@ import org.slf4j.LoggerFactory;
  * copying         -> asking, when an untrusted replica's source fails
  * </pre>
  */
-final class ReplicaLifecycle implements RaftEngine.Listener {
+final class ReplicaLifecycle implements RaftEngine.Listener, CatchUp.Replay {
     /** Receives what other threads and the owner of the replica's files must learn. */
     interface Observer {
         /** The restart rule is satisfied, or was not needed. */
@@ -447,6 +447,20 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
         return state.listUnappliedCommands(content).headMap(Math.min(endIndex, lastIndex + 1), false);
     }
 
+    @Override
+    public boolean canReplayCommands() {
+        return hasCompleteState() && findReplayConflict().isEmpty();
+    }
+
+    @Override
+    public void replayThrough(long committedIndex) {
+        if (committedIndex > content.getSnapshotIndex()) {
+            context.log().storeCommitIndex(committedIndex);
+            listReplayableCommands(committedIndex).forEach(this::replayCommand);
+            content.compactLog(content.createManifest(committedIndex, state.machine.getAppliedIndex()), committedIndex);
+        }
+    }
+
     private void replayCommand(long index, ByteString command) {
         applyingIndex = index;
         state.machine.applyCommand(index, command);
@@ -664,7 +678,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
 
     private void startCatchUp(String address, LogPosition target, Runnable onCopied, Runnable onSourceFailed) {
         stopAllPhases("the replica is copying state");
-        catchUp = new CatchUp(context, state, stateImport, splitHandover, address, target, copied -> {
+        catchUp = new CatchUp(context, state, stateImport, splitHandover, this, address, target, copied -> {
             if (copied) {
                 onCopied.run();
             } else {
@@ -712,7 +726,7 @@ final class ReplicaLifecycle implements RaftEngine.Listener {
     private void copyStatePastConflict(StateMachine.ReplayConflict conflict) {
         stopAllPhases("the replica is copying state");
         catchUp = new CatchUp(
-                context, state, stateImport, splitHandover, context.self().getAddress(), Positions.FIRST, _ -> {
+                context, state, stateImport, splitHandover, this, context.self().getAddress(), Positions.FIRST, _ -> {
                     CatchUp finished = catchUp;
                     // The source can have been forced to continue alone, and the other members must not form a second
                     // group.

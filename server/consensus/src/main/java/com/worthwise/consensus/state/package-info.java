@@ -16,7 +16,7 @@
  *
  * <p>The log on the heap is shortened when every member has the entries. When the node exceeds
  * {@code raft.max_retained_bytes}, applied entries are spilled: the leader reads them from the WAL for a late follower. One
- * that has restarted, or whose entries the WAL has lost, copies state. The log in the WAL is shortened after 100,000 entries of one group, or after
+ * that has restarted applies them as it copies the log. One whose entries the WAL has lost copies state. The log in the WAL is shortened after 100,000 entries of one group, or after
  * {@code raft.wal_checkpoint_bytes} of all groups, idle ones included. That size is reduced to a sixth of the size of
  * the groups' databases, but not below 16 MiB.
  *
