@@ -54,6 +54,24 @@ The last row saves 7%, but would add an estimated 50 ms to a search, whose p99 h
 **Wrong guess:** that wake-ups matter most near capacity. A saturated node batches by itself: its search thread then switched 1.4 times for a search of about eight messages.
 What is left of the workers' switches is mostly waiting for the disk.
 
+## A second thread for searches
+
+At 12,800 edits/s on nine machines, a node's one network thread for searches ran for 19 to 33% of the time, and waited for a core for 16 to 49%. So it was busy for 47 to 76%, at half of the peak.
+A search takes about 830 µs on it in the production profile. A node now has one such thread for each 4 cores instead of 8. **The gain at the peak is extrapolated:** three nodes on one machine
+run out of cores before they saturate that thread.
+
+## TLS and malloc
+
+On those nine machines, malloc took 139 µs of an edit's 2,980: 30 for its locks, and 68 to search free lists. BoringSSL allocates a buffer for each record, in the two arenas that RocksDB's blocks fragment.
+One run each on one machine, saturated at 2,600 edits/s:
+
+| µs for an edit | All | TLS, with its malloc | Other malloc, with trims | Locks in all malloc | KB that TLS allocates on the heap |
+|---|---|---|---|---|---|
+| **BoringSSL, 2 arenas** | 3,102 | 85 | 75 | 15 | 0.5 |
+| The JDK's TLS, 8 arenas | 3,447 | 82 | 67 | 2 | 11 |
+
+Their share falls from 5.2 to 4.3%, which does not pay for the allocation and for [the memory that arenas retain](native-memory.md).
+
 ## Direct reads
 
 CPU µs for a batch, from a loop in C on the same machine, with the scheduler `mq-deadline`:
@@ -74,6 +92,6 @@ A batch costs 24 µs and each read 4.5, without Java. So "20 µs for a read agai
 |---|---|
 | Virtual threads that share submissions and never sleep for the disk | The fixed part of the batches bounds the gain at about 80 µs. It needs a scheduler on internal classes of the JDK, and RocksDB's reads would still block |
 | A limit on workers that follows the delay of their wake-ups | The variants above show no CPU to gain from fewer preemptions |
-| Another TLS provider or cipher | BoringSSL takes only 65 µs. Messages to one peer already share a record for each pass of a thread |
+| Fewer TLS records | Messages to one peer already share a record for each pass of a thread |
 | Fewer copies of frames | HTTP bodies, embedder responses and RPC frames allocate 20 of an edit's 471 KB, and are each copied to the heap once |
 | Huge pages for malloc and class metadata | `MADV_COLLAPSE` of 258 MiB on one node of three saved 3.6 ± 2.5% against the others. Trimming malloc would split them again |

@@ -294,7 +294,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
         return new NetworkThreads(
                 threadCount > 0 ? threadCount : defaultThreadCount,
                 settings.get(RuntimeSettings.POLL_INTERVAL),
-                searchThreadCount > 0 ? searchThreadCount : Math.max(1, ownCoreCount / 8),
+                searchThreadCount > 0 ? searchThreadCount : Math.max(1, ownCoreCount / 4),
                 settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL),
                 pacer::getDelayNanos);
     }

@@ -58,7 +58,7 @@ public final class RuntimeSettings {
             0,
             0,
             256,
-            "Threads for the RPCs of searches, each for about 4,000 a second. 0: an eighth of the node's cores, at least 1.");
+            "Threads for the RPCs of searches, each for about 400 `hybrid` searches a second. 0: a quarter of the node's cores, at least 1.");
 
     /** It is off for the latency of searches. Try 1ms where a wake-up is costly and CPU matters more; see journal/search-path.md. */
     public static final Setting<Duration> SEARCH_POLL_INTERVAL = Setting.ofDuration(

@@ -17,7 +17,7 @@
  *   <li>Under load, each network thread polls at most once in each {@code network.poll_interval} or load delay,
  *       whichever is longer. The first 32 polls after an idle period are not delayed. Queued tasks delay a poll by
  *       about 20 ms at most.
- *   <li>One network thread for each 8 cores carries the RPCs of searches and calls the query embedder, without pacing.
+ *   <li>One network thread for each 4 cores carries the RPCs of searches and calls the query embedder, without pacing.
  *       A step on the same node is a direct call. The worker that has scanned also joins, reads the metadata and text,
  *       and encodes the response, unless the version check arrives later ({@link WorkerContinuations}).
  *   <li>One network thread for each 8 cores carries writes and Raft messages, and polls at most twice in each load
