@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ExtentScan {
     private static final int FIRST_BATCH_FACTOR = 2;
     private static final int BATCH_GROWTH_FACTOR = 5;
+    private static final int EXPECTED_CONTENDERS_PER_RESULT = 4;
     /** The reads that the second plane spares, for each vector that the sign plane selects. */
     private static final double SPARED_READ_SHARE = 0.2;
 
@@ -60,7 +61,7 @@ final class ExtentScan {
 
     private final MatchFinder matchFinder;
     /** The negated estimates and the numbers of the contenders, packed by {@link Ranking}. */
-    private final LongArrayList contenders = new LongArrayList();
+    private final LongArrayList contenders;
 
     private final Set<EntryReference.Chunk> offeredChunks;
     private final TopScores offeredScores;
@@ -88,6 +89,8 @@ final class ExtentScan {
         matchFinder = new MatchFinder(slice, target, distances);
         offeredChunks = HashSet.newHashSet(Math.min(slice.getVectorCount(), 2 * getResultCount()));
         offeredScores = new TopScores(target.getCandidateCount());
+        contenders =
+                new LongArrayList(Math.min(slice.getVectorCount(), EXPECTED_CONTENDERS_PER_RESULT * getResultCount()));
     }
 
     /**

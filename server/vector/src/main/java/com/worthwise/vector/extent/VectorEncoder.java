@@ -10,8 +10,11 @@ import com.worthwise.extent.file.Checksums;
 import com.worthwise.index.PlaneEstimator;
 import com.worthwise.index.VectorCodec;
 import com.worthwise.vector.rows.VectorRows;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Chooses the layout of each {@link Extent}, and encodes its planes and records. */
@@ -36,6 +39,8 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
     private final List<Segment> segments;
     private final int maxSplitWorkspaceSize;
 
+    private byte[] signPlane = {};
+    private byte[] secondPlane = {};
     /** Of the current workspace, in this part. */
     private long workspaceVectorCount;
 
@@ -88,16 +93,20 @@ final class VectorEncoder implements ExtentFormat.ItemEncoder {
         int recordBytes = records.computeRecordBytes(layout, valueBytes, vectors);
         int[] sizes = {recordBytes, valueBytes};
         if (hasPlanes) {
-            byte[] signPlane = new byte[PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES];
-            byte[] secondPlane = new byte[PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES];
+            int signBytes = PlaneEstimator.getSignPlaneBytes(codec, vectors.size()) + Checksums.BYTES;
+            int secondBytes = PlaneEstimator.getSecondPlaneBytes(codec, vectors.size()) + Checksums.BYTES;
+            signPlane = ByteArrays.grow(signPlane, signBytes, 0);
+            secondPlane = ByteArrays.grow(secondPlane, secondBytes, 0);
+            // The padding of the last group must not keep the signs of another extent.
+            Arrays.fill(signPlane, 0, signBytes, (byte) 0);
             MemorySegment signs = MemorySegment.ofArray(signPlane);
             MemorySegment seconds = MemorySegment.ofArray(secondPlane);
             for (int index = 0; index < vectors.size(); index++) {
                 PlaneEstimator.writePlanes(codec, vectors.get(index), VectorRows.CODE_OFFSET, index, signs, seconds);
             }
-            sink.writeBlock(signPlane);
-            sink.writeBlock(secondPlane);
-            sizes = new int[] {recordBytes, valueBytes, signPlane.length, secondPlane.length};
+            sink.writeBlock(ByteBuffer.wrap(signPlane, 0, signBytes));
+            sink.writeBlock(ByteBuffer.wrap(secondPlane, 0, secondBytes));
+            sizes = new int[] {recordBytes, valueBytes, signBytes, secondBytes};
         }
         for (byte[] vector : vectors) {
             sink.writeBlock(records.encodeRecord(layout, recordBytes, valueBytes, vector));

@@ -5,6 +5,7 @@ import com.worthwise.extent.DocumentList;
 import com.worthwise.extent.ExtentEntry;
 import com.worthwise.extent.ExtentFormat;
 import com.worthwise.index.VectorCodec;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ final class VectorReader implements ExtentFormat.ItemReader {
     private @Nullable Extent currentExtent;
     private @Nullable MemorySegment signPlane;
     private @Nullable MemorySegment secondPlane;
+    private byte[] signBytes = {};
+    private byte[] secondBytes = {};
     private byte[] record = {};
 
     VectorReader(VectorCodec codec, ValueArrays values) {
@@ -36,8 +39,10 @@ final class VectorReader implements ExtentFormat.ItemReader {
     public List<byte[]> readItems(DocumentList documents, int documentIndex, BlockWindow blocks) {
         Extent extent = Objects.requireNonNull(currentExtent);
         if (signPlane == null && extent.hasPlanes() && (documentIndex == 0 || extent.layout() == Extent.Layout.SPLIT)) {
-            signPlane = readPlane(extent, Extent.Section.SIGN_PLANE, blocks);
-            secondPlane = readPlane(extent, Extent.Section.SECOND_PLANE, blocks);
+            signBytes = readPlane(extent, Extent.Section.SIGN_PLANE, blocks, signBytes);
+            secondBytes = readPlane(extent, Extent.Section.SECOND_PLANE, blocks, secondBytes);
+            signPlane = MemorySegment.ofArray(signBytes);
+            secondPlane = MemorySegment.ofArray(secondBytes);
         }
         int firstIndex = documents.getFirstItemIndex(documentIndex);
         int endIndex = documents.getFirstItemIndex(documentIndex + 1);
@@ -51,7 +56,9 @@ final class VectorReader implements ExtentFormat.ItemReader {
         return vectors;
     }
 
-    private static MemorySegment readPlane(Extent extent, Extent.Section plane, BlockWindow blocks) {
-        return MemorySegment.ofArray(blocks.readBlock(extent.getOffset(plane), new byte[extent.getSizeBytes(plane)]));
+    /** Returns {@code previous} or a longer array, which starts with the plane. */
+    private static byte[] readPlane(Extent extent, Extent.Section plane, BlockWindow blocks, byte[] previous) {
+        int sizeBytes = extent.getSizeBytes(plane);
+        return blocks.readBlock(extent.getOffset(plane), ByteArrays.grow(previous, sizeBytes, 0), sizeBytes);
     }
 }
