@@ -90,6 +90,8 @@ public final class VectorStoreFactory implements StoreFactory {
     /** Indexes may take all of the memory for codes, and the cache of extents then exceeds it by this share. */
     private static final double MIN_CODE_CACHE_SHARE = 0.05;
 
+    /** Of the memory for codes, on a node with other roles. Its searches of keywords and small workspaces need the rest as a cache. */
+    private static final double PREFERRED_INDEX_SHARE = 2.0 / 3;
     /** A chunk takes about one byte of disk for each dimension, and this many for its hash and rows. */
     private static final int FIXED_CHUNK_BYTES = 200;
 
@@ -167,7 +169,10 @@ public final class VectorStoreFactory implements StoreFactory {
                             new ExtentContext(extents, embedding.codec(), search.cacheThreshold()),
                             openStores));
         });
-        VectorCapacity capacity = describeCapacity(cache.getCapacityBytes(), embedders);
+        VectorCapacity capacity = describeCapacity(
+                cache.getCapacityBytes(),
+                cacheBytes > 0 || plan.vectorOnly() ? 0 : (long) (PREFERRED_INDEX_SHARE * (double) codeCacheBytes),
+                embedders);
         context.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
@@ -208,8 +213,10 @@ public final class VectorStoreFactory implements StoreFactory {
                 metrics);
     }
 
-    private static VectorCapacity describeCapacity(long indexBytes, Map<String, Embedder> embedders) {
-        VectorCapacity.Builder capacity = VectorCapacity.newBuilder().setIndexBytes(indexBytes);
+    private static VectorCapacity describeCapacity(
+            long indexBytes, long preferredIndexBytes, Map<String, Embedder> embedders) {
+        VectorCapacity.Builder capacity =
+                VectorCapacity.newBuilder().setIndexBytes(indexBytes).setPreferredIndexBytes(preferredIndexBytes);
         embedders.forEach((name, embedder) -> {
             int chunkBytes = FIXED_CHUNK_BYTES + Math.ceilDiv(embedder.getDimensions(), Long.SIZE) * Long.SIZE;
             capacity.putChunkBytesByEmbedder(name, chunkBytes)

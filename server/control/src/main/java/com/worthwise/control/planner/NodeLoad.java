@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** What one role of a node holds once all running moves have finished. Change it through its {@link NodePool}. */
 final class NodeLoad {
@@ -34,11 +35,14 @@ final class NodeLoad {
     long incomingBytes;
     int outgoingCopyCount;
 
+    private final BooleanSupplier hasSpareIndexMemory;
     private final Map<ByteString, Integer> replicaCountsByWorkspace = new HashMap<>();
     private final Map<ByteString, Integer> ownerCountsByWorkspace = new HashMap<>();
 
-    NodeLoad(NodeView node) {
+    /** {@code hasSpareIndexMemory} tells whether the role's nodes together can keep their indexes within the preferred sizes. */
+    NodeLoad(NodeView node, BooleanSupplier hasSpareIndexMemory) {
         this.node = node;
+        this.hasSpareIndexMemory = hasSpareIndexMemory;
     }
 
     /** Orders nodes by their suitability to lead the shard or partition of {@code replica}, best first. */
@@ -86,6 +90,15 @@ final class NodeLoad {
     }
 
     long getIndexCapacityBytes() {
+        return hasSpareIndexMemory.getAsBoolean() ? getPreferredIndexBytes() : getMaxIndexBytes();
+    }
+
+    long getPreferredIndexBytes() {
+        long preferredBytes = node.vectorCapacity().getPreferredIndexBytes();
+        return preferredBytes == 0 ? getMaxIndexBytes() : preferredBytes;
+    }
+
+    private long getMaxIndexBytes() {
         long capacityBytes = node.vectorCapacity().getIndexBytes();
         return capacityBytes == 0 ? Long.MAX_VALUE : capacityBytes;
     }

@@ -35,6 +35,8 @@ final class NodePool {
 
     private static final long MIN_DOUBLING_SECONDS = 600;
     private static final double MAX_PENDING_SHARE = 0.02;
+    /** Above this share of the nodes' preferred index memory, the indexes may take the caches too. */
+    private static final double MAX_PREFERRED_INDEX_FILL = 0.6;
 
     final Role role;
     final int replicationFactor;
@@ -58,6 +60,7 @@ final class NodePool {
     private boolean repairing;
     private double meanChunkCount = -1;
     private long maxShardIndexBytes = -1;
+    private double preferredIndexFill = -1;
     private double replicaUnit;
     private double chunkUnit;
     private double busyUnit;
@@ -72,7 +75,7 @@ final class NodePool {
         this.replicationFactor = replicationFactor;
         nodes.stream()
                 .filter(node -> node.roles().contains(role))
-                .forEach(node -> loads.put(node.address(), new NodeLoad(node)));
+                .forEach(node -> loads.put(node.address(), new NodeLoad(node, this::hasSpareIndexMemory)));
         List<NodeLoad> retained =
                 loads.values().stream().filter(NodeLoad::isRetained).toList();
         retainedNodeCount = retained.size();
@@ -136,6 +139,20 @@ final class NodePool {
                             .orElseThrow();
         }
         return maxShardIndexBytes;
+    }
+
+    /** Call it only after all replicas have been counted. */
+    private boolean hasSpareIndexMemory() {
+        if (preferredIndexFill < 0) {
+            preferredIndexFill = computeMean(load -> load.indexBytes)
+                    * retainedNodeCount
+                    / Math.max(
+                            1,
+                            listAvailableNodes().stream()
+                                    .mapToDouble(NodeLoad::getPreferredIndexBytes)
+                                    .sum());
+        }
+        return preferredIndexFill <= MAX_PREFERRED_INDEX_FILL;
     }
 
     int getRetainedNodeCount() {

@@ -85,7 +85,9 @@
  * relative to the role's mean, decides the rest.
  *
  * <p>A repair, a part, or a move that protects data prefers a node with memory for its vector indexes, and any other
- * move needs such a node. A shard whose indexes fit no node is split if the nodes together can hold them.
+ * move needs such a node. A shard whose indexes fit no node is split if the nodes together can hold them. While all
+ * indexes take at most 60% of the nodes' preferred memory for them, these rules use that instead, which leaves each
+ * node a cache.
  *
  * <h2>Balancing</h2>
  *

@@ -84,6 +84,31 @@ class IndexMemoryPlacementTest {
                         step instanceof Step.StartSplit split && split.reason().contains("memory"));
     }
 
+    @Test
+    void shardThatLeavesItsNodesNoCacheIsSplitOnlyIfOtherNodesHaveMuchMemory() {
+        setCapacities(_ -> 8 * INDEX_BYTES, INDEX_BYTES * 9 / 10);
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.SplitShard.class)).isEmpty();
+
+        harness.addNodes(20, _ -> "");
+        setCapacities(_ -> 8 * INDEX_BYTES, INDEX_BYTES * 9 / 10);
+
+        assertThat(Planner.planSteps(harness.createView(List.of()), harness.limits)
+                        .steps())
+                .anyMatch(step ->
+                        step instanceof Step.StartSplit split && split.reason().contains("memory"));
+    }
+
+    @Test
+    void balancingExceedsThePreferredMemoryOfAClusterThatIsShortOfIt() {
+        harness.addNodes(2, _ -> "");
+        setCapacities(_ -> 8 * INDEX_BYTES, INDEX_BYTES / 2);
+
+        harness.runUntilQuiet();
+
+        assertThat(harness.model.countReplicas(Role.VECTOR)).containsKeys("n4", "n5");
+    }
+
     @ParameterizedTest
     @CsvSource({"968, 4000000", "1936, 2000000", "0, 4000000"})
     void vectorShardsAreLimitedByBytes(int chunkBytes, long expectedChunkCount) {
@@ -96,10 +121,15 @@ class IndexMemoryPlacementTest {
     }
 
     private void setCapacities(ToLongFunction<String> indexBytes) {
+        setCapacities(indexBytes, 0);
+    }
+
+    private void setCapacities(ToLongFunction<String> indexBytes, long preferredBytes) {
         harness.nodes.replaceAll((address, node) -> withCapacity(
                 node,
                 VectorCapacity.newBuilder()
                         .setIndexBytes(indexBytes.applyAsLong(address))
+                        .setPreferredIndexBytes(preferredBytes)
                         .build()));
     }
 
