@@ -95,7 +95,8 @@ final class ControllerLeader {
     private final Supplier<Optional<NodeProblem>> backupProblemSource;
     private long nextProblemCheckMillis;
     private boolean awaitsRestore;
-    private long overloadEndMillis;
+    private boolean clusterOverloaded;
+    private final Map<String, Long> overloadEndMillisByGateway = new HashMap<>();
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
 
@@ -157,7 +158,8 @@ final class ControllerLeader {
         bootstrap.recordHeartbeat(heartbeat);
         context.metrics.heartbeats.increment();
         if (heartbeat.getOverloaded()) {
-            overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
+            overloadEndMillisByGateway.put(
+                    node.getAddress(), context.getNowMillis() + context.limits.loadWindowMillis());
         }
         timelines.recordHeartbeat(heartbeat);
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
@@ -171,6 +173,7 @@ final class ControllerLeader {
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
                 .setAwaitsRestore(awaitsRestore)
+                .setClusterOverloaded(clusterOverloaded)
                 .setDrained(stored != null && stored.getDrained() && !stored.getLost())
                 .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
@@ -410,18 +413,29 @@ final class ControllerLeader {
             }
         }
         context.metrics.updateShardGauges(partitionViews);
+        List<ClusterView.NodeView> nodeViews = registry.createViews(operations.listDrainingAddresses());
+        clusterOverloaded = isClusterOverloaded(nodeViews);
         ClusterView view = new ClusterView(
-                registry.createViews(operations.listDrainingAddresses()),
+                nodeViews,
                 partitionViews,
                 cluster.controllerGroup().createView(registry),
                 steps.listRunningSteps(),
                 operations.listPendingSplits(),
                 operations.listUnsplittableStepTargets(),
                 context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis,
-                context.getNowMillis() < overloadEndMillis);
+                clusterOverloaded);
         Planner.Plan plan = Planner.planSteps(view, context.limits);
         context.metrics.planningRounds.increment();
         context.metrics.plannerVisits.increment((double) plan.visitCount());
         budget.selectSteps(plan, context.getNowMillis()).forEach(steps::startStep);
+    }
+
+    /** One gateway is overloaded also if only its own node is hot, and then balancing is the remedy. */
+    private boolean isClusterOverloaded(List<ClusterView.NodeView> nodes) {
+        overloadEndMillisByGateway.values().removeIf(endMillis -> endMillis <= context.getNowMillis());
+        return 2L * overloadEndMillisByGateway.size()
+                > nodes.stream()
+                        .filter(node -> node.roles().contains(Role.GATEWAY))
+                        .count();
     }
 }

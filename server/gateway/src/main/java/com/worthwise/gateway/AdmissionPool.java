@@ -1,13 +1,12 @@
 package com.worthwise.gateway;
 
-import com.worthwise.gateway.admission.StartThrottle;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.Admission;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RefusalSource;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.runtime.memory.FairPool;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,6 @@ final class AdmissionPool {
     private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
     private final LongAdder reservedBytes = new LongAdder();
     private volatile boolean closed;
-    private @Nullable StartThrottle startThrottle;
 
     private record Tenant(String poolName, Object owner) {}
 
@@ -69,12 +67,6 @@ final class AdmissionPool {
         metrics.registerInFlightGauges(name, this::getRequestCount, reservedBytes::sum);
     }
 
-    /** Call it before the first request. */
-    void setStartThrottle(StartThrottle startThrottle) {
-        this.startThrottle = startThrottle;
-        startThrottle.addPool(requests);
-    }
-
     /** Charges a body that is still arriving to {@code workspaceId}, or throws a refusal. */
     void assignWorkspace(FairPool.Lease memory, String workspaceId) {
         memory.setReserve(memoryReserve);
@@ -92,9 +84,6 @@ final class AdmissionPool {
 
     /** Throws a refusal, or returns a permit that the caller must release. A batch has no {@code workspaceId} yet. */
     Permit admitRequest(@Nullable String workspaceId, FairPool.Lease memory) {
-        if (startThrottle != null && workspaceId != null && startThrottle.refusesRequest(workspaceId)) {
-            throw new ApiException(ErrorCode.OVERLOADED, "the gateway has just started, and its cores are saturated");
-        }
         memory.setReserve(memoryReserve);
         Permit permit = new Permit(memory);
         try {
@@ -124,15 +113,6 @@ final class AdmissionPool {
         return requests.getUsedAmount();
     }
 
-    boolean isLightWorkspace(String workspaceId) {
-        return requests.isLightTenant(workspaceId);
-    }
-
-    /** Returns true if {@code workspaceId} is light in all of {@code pools} together. */
-    static boolean isLightWorkspace(List<AdmissionPool> pools, String workspaceId) {
-        return FairPool.isLightTenant(pools.stream().map(pool -> pool.requests).toList(), workspaceId);
-    }
-
     private void completeIfDrained() {
         if (closed && getRequestCount() == 0) {
             drained.complete(null);
@@ -141,8 +121,8 @@ final class AdmissionPool {
 
     private void requireSlot(boolean granted) {
         if (!granted) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
+            throw ApiException.ofOverload(
+                    RefusalSource.REQUEST_COUNT,
                     "the workspace has its share of the gateway's " + name + " requests in flight: request_count="
                             + getRequestCount());
         }
@@ -150,8 +130,8 @@ final class AdmissionPool {
 
     private void requireMemory(boolean granted) {
         if (!granted) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
+            throw ApiException.ofOverload(
+                    RefusalSource.MEMORY,
                     "the workspace's " + name + " requests hold their share of gateway.max_in_flight_bytes");
         }
     }
@@ -195,11 +175,6 @@ final class AdmissionPool {
         }
 
         @Override
-        public boolean isLightWorkspace() {
-            return AdmissionPool.this.isLightWorkspace(workspaceId);
-        }
-
-        @Override
         public boolean isBulkRequest() {
             // A busy workspace with pages of ordinary size holds as much memory, but in many more requests.
             return memory.getAmount() > BULK_REQUEST_BYTES
@@ -210,17 +185,6 @@ final class AdmissionPool {
         /** Returns {@link #NO_WORKSPACE} if the request has none, or is a batch that has not been parsed. */
         String getWorkspaceId() {
             return workspaceId;
-        }
-
-        long getWorkspaceRequestCount() {
-            return slot.getTenantAmount();
-        }
-
-        /** Call it before {@link #release} if the request has succeeded. */
-        void recordSuccess() {
-            if (startThrottle != null) {
-                startThrottle.recordCompletion();
-            }
         }
 
         /** Frees the slot. The memory stays charged until its owner closes it. */

@@ -65,11 +65,6 @@ final class ForwardedSearchHandler implements RpcHandler<RunSearchRequest, RunSe
         request.setAdmission(permit);
         return CompletableFuture.completedFuture(request)
                 .thenCompose(_ -> search.runForwardedSearch(request, message.getTimeoutMillis()))
-                .whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        permit.recordSuccess();
-                    }
-                    permit.release();
-                });
+                .whenComplete((_, _) -> permit.release());
     }
 }

@@ -1,9 +1,10 @@
 package com.worthwise.gateway;
 
 import com.worthwise.embedder.Embedder;
-import com.worthwise.gateway.admission.FloodGate;
+import com.worthwise.gateway.admission.AdmissionControl;
 import com.worthwise.gateway.admission.NodeBroadcast;
 import com.worthwise.gateway.admission.RequestKind;
+import com.worthwise.gateway.admission.Ticket;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.auth.Authenticator;
@@ -14,16 +15,22 @@ import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ApiRequest;
 import com.worthwise.gateway.http.AuditFields;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RefusalSource;
 import com.worthwise.gateway.http.RequestTiming;
 import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.gateway.metrics.GatewayMetrics;
-import com.worthwise.gateway.metrics.OverloadReporter;
 import com.worthwise.protocol.GatewayMethods;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ApiKey;
+import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.HeartbeatResponse;
+import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.node.RoleService;
 import com.worthwise.runtime.Clock;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.http.HttpResponse;
@@ -51,8 +58,9 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
-    private static final HttpResponse NO_CPU_RESPONSE =
-            new ApiException(ErrorCode.OVERLOADED, "the gateway's network threads are overloaded").toResponse();
+    /** Stands for the refusals of the HTTP server in the metrics. */
+    private static final ApiException SERVER_REFUSAL = ApiException.ofOverload(
+            RefusalSource.HTTP_SERVER, "the server has no memory or connection for the request");
 
     private final NodeContext context;
     private final Clock clock;
@@ -64,7 +72,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     private final SlowRequestLog slowLog;
     private final WorkspaceLimiter limiter;
     private final UsageRecorder usage;
-    private final FloodGate floodGate;
+    private final AdmissionControl admission;
     private final ConsoleFiles console = new ConsoleFiles();
     private volatile boolean stopping;
 
@@ -82,18 +90,30 @@ public final class GatewayService implements RoleService, HttpHandler {
         NodeBroadcast broadcast = new NodeBroadcast(context.environment(), directory);
         limiter = new WorkspaceLimiter(context, broadcast);
         usage = new UsageRecorder(context.meter());
-        routes = new RouteTable(context, embedders, directory, metrics, broadcast, limiter);
-        floodGate = new FloodGate(context, broadcast, routes::countWorkspacesThrottledAtEmbedders);
+        admission = new AdmissionControl(clock, context.environment().getTimer());
+        routes = new RouteTable(context, embedders, directory, metrics, broadcast, admission, limiter);
+        metrics.registerAdmissionGauges(
+                () -> admission.countThrottledFlows() + routes.countWorkspacesThrottledAtEmbedders(),
+                admission::getGatewayLimit);
     }
 
     @Override
     public void start() {
         limiter.start();
-        routes.start();
         context.environment()
                 .getTransport()
                 .registerHandler(GatewayMethods.RUN_SEARCH, routes.createForwardedSearchHandler(memoryPool));
-        context.controllerLink().addParticipant(new OverloadReporter(metrics));
+        context.controllerLink().addParticipant(new ControllerLink.Participant() {
+            @Override
+            public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
+                heartbeat.setOverloaded(admission.isOverloaded());
+            }
+
+            @Override
+            public void handleHeartbeatResponse(HeartbeatResponse response) {
+                admission.setClusterOverloaded(response.getClusterOverloaded());
+            }
+        });
     }
 
     @Override
@@ -136,9 +156,6 @@ public final class GatewayService implements RoleService, HttpHandler {
             } else {
                 permissions.requireWorkspace(workspaceId);
                 route.pool().assignWorkspace(memory, workspaceId);
-                if (route.isTenantRequest()) {
-                    floodGate.requireCapacity(route.createFlow(workspaceId));
-                }
             }
             return null;
         } catch (ApiException e) {
@@ -171,25 +188,13 @@ public final class GatewayService implements RoleService, HttpHandler {
             // It is not a request of the API, or has no valid key.
         }
         if (refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
-            countError(route, ErrorCode.OVERLOADED);
+            countError(route, SERVER_REFUSAL);
         }
     }
 
     @Override
-    public @Nullable HttpResponse shedRequest(String method, String uri) {
-        try {
-            String[] path = splitApiPath(uri);
-            Route route = routes.findRoute(method, path);
-            if (route == null || !routes.isSheddable(route, route.extractWorkspaceId(path))) {
-                return null;
-            }
-            recordEarlyError(route, route.extractWorkspaceId(path), ErrorCode.OVERLOADED);
-            countError(route, ErrorCode.OVERLOADED);
-            return addEmptyTiming(route, NO_CPU_RESPONSE);
-        } catch (ApiException _) {
-            // It is not a request of the API, or handleRequest reports the error.
-            return null;
-        }
+    public void recordResponseDelay(long delayNanos) {
+        admission.recordThreadDelay(delayNanos);
     }
 
     @Override
@@ -254,7 +259,6 @@ public final class GatewayService implements RoleService, HttpHandler {
             Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
         request.setAdmission(permit);
         long startNanos = clock.getMonotonicNanos();
-        Executor executor = request.getBody().length > MAX_INLINE_BODY_BYTES ? routes.getBodyExecutor() : Runnable::run;
         // The callback must not keep the body reachable.
         String uri = request.getUri();
         String requestId = request.getRequestId();
@@ -262,13 +266,10 @@ public final class GatewayService implements RoleService, HttpHandler {
         RequestTiming timing = request.getTiming();
         AuditFields auditFields = route.isAudited() ? request.getAuditFields() : null;
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(admitted -> callHandler(route, admitted, permissions, permit), executor)
+                .thenCompose(admitted -> admitAndRun(route, admitted, permissions, permit))
                 .handle((result, failure) -> {
                     long durationNanos = clock.getMonotonicNanos() - startNanos;
-                    recordUsage(route, permit, result, failure, durationNanos);
-                    if (failure == null) {
-                        permit.recordSuccess();
-                    }
+                    recordUsage(route, permit, result, failure);
                     permit.release();
                     route.timer().record(durationNanos, TimeUnit.NANOSECONDS);
                     HttpResponse response = failure == null
@@ -295,53 +296,73 @@ public final class GatewayService implements RoleService, HttpHandler {
                 });
     }
 
-    private CompletableFuture<HttpResponse> callHandler(
+    private CompletableFuture<HttpResponse> admitAndRun(
             Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit) {
+        int bodyBytes = request.getBody().length;
+        Executor executor = bodyBytes > MAX_INLINE_BODY_BYTES ? routes.getBodyExecutor() : Runnable::run;
         if (!route.isTenantRequest()) {
-            return route.handler().handleRequest(request, permissions);
+            return CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(_ -> route.handler().handleRequest(request, permissions), executor);
         }
-        Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(
-                permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
         if (route.isBatch()) {
             // Parsing is most of a batch's cost at the gateway, so its first workspace stands for it until then.
             BatchApi.findFirstWorkspace(request.getBody(), permissions).ifPresent(permit::assignWorkspace);
         }
-        FloodGate.Flow flow = route.createFlow(permit.getWorkspaceId());
-        floodGate.recordArrival(
-                flow,
-                request.getBody().length,
-                permit.getWorkspaceRequestCount(),
-                route.pool().getRequestCount());
-        Executor executor = routes.getBodyExecutor();
-        return route.kind() == RequestKind.PUT || route.kind() == RequestKind.BATCH
-                ? limiter.runWithLimits(() -> floodGate.runRequest(flow, handler, executor), executor)
-                : floodGate.runRequest(flow, handler, executor);
+        String workspaceId = permit.getWorkspaceId();
+        Ticket ticket = admission.admitRequest(workspaceId, route.kind(), findPartitionId(workspaceId), bodyBytes);
+        CompletableFuture<@Nullable Void> start = ticket.getAdmission();
+        if (start == null && bodyBytes <= MAX_INLINE_BODY_BYTES) {
+            return callHandler(route, request, permissions, permit, ticket);
+        }
+        // A refusal must not wait for a thread of the executor.
+        return (start == null ? CompletableFuture.completedFuture(request) : start)
+                .thenCompose(_ -> CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                _ -> callHandler(route, request, permissions, permit, ticket),
+                                routes.getBodyExecutor()));
+    }
+
+    private long findPartitionId(String workspaceId) {
+        PartitionRoute partition = workspaceId.isEmpty() || workspaceId.length() > Keys.MAX_ID_BYTES
+                ? null
+                : context.router().findRoute(Keys.createWorkspaceKey(workspaceId));
+        return partition == null ? AdmissionControl.UNKNOWN : partition.getPartitionId();
+    }
+
+    private CompletableFuture<HttpResponse> callHandler(
+            Route route, ApiRequest request, Permissions permissions, AdmissionPool.Permit permit, Ticket ticket) {
+        Supplier<CompletableFuture<HttpResponse>> handler = () -> usage.measureHandler(
+                permit::getWorkspaceId, () -> route.handler().handleRequest(request, permissions));
+        RequestTiming timing = request.getTiming();
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(_ -> route.kind() == RequestKind.PUT || route.kind() == RequestKind.BATCH
+                        ? limiter.runWithLimits(handler, routes.getBodyExecutor())
+                        : handler.get())
+                .whenComplete((_, failure) -> {
+                    boolean served = failure == null
+                            || (Futures.unwrapFailure(failure) instanceof ApiException error
+                                    && error.getCode() == ErrorCode.NOT_FOUND);
+                    admission.finishRequest(
+                            ticket,
+                            served && !timing.waitsForVersion() ? timing.getEmbedNanos() : AdmissionControl.UNKNOWN,
+                            route.isSearch());
+                });
     }
 
     private void recordEarlyError(Route route, String workspaceId, ErrorCode code) {
         usage.recordError(workspaceId, code);
         if (code == ErrorCode.OVERLOADED && route.isTenantRequest()) {
-            floodGate.recordEarlyRefusal(route.createFlow(workspaceId));
+            admission.recordEarlyRefusal(workspaceId, route.kind());
         }
     }
 
     /** The write path records the cost of each operation itself. */
     private void recordUsage(
-            Route route,
-            AdmissionPool.Permit permit,
-            HttpResponse result,
-            @Nullable Throwable failure,
-            long durationNanos) {
+            Route route, AdmissionPool.Permit permit, HttpResponse result, @Nullable Throwable failure) {
         String workspaceId = permit.getWorkspaceId();
         if (!route.isTenantRequest() || workspaceId.equals(AdmissionPool.NO_WORKSPACE)) {
             return;
         }
-        floodGate.recordOutcome(
-                route.createFlow(workspaceId),
-                durationNanos,
-                failure,
-                route.isDocumentRequest(),
-                permit::getWorkspaceRequestCount);
         if (failure == null && !route.isWrite()) {
             usage.recordRead(workspaceId, route.isSearch(), result.getBodyLength());
         } else if (failure != null && ApiException.findRefusalCode(failure) != null) {
@@ -363,7 +384,7 @@ public final class GatewayService implements RoleService, HttpHandler {
     }
 
     private HttpResponse createErrorResponse(@Nullable Route route, ApiException error) {
-        countError(route, error.getCode());
+        countError(route, error);
         return error.toResponse();
     }
 
@@ -374,8 +395,8 @@ public final class GatewayService implements RoleService, HttpHandler {
                 : refusal;
     }
 
-    private void countError(@Nullable Route route, ErrorCode code) {
-        metrics.countError(code, route != null && route.scope() == ApiKey.Scope.WRITE);
+    private void countError(@Nullable Route route, ApiException error) {
+        metrics.countError(error, route != null && route.scope() == ApiKey.Scope.WRITE);
     }
 
     private static String[] splitApiPath(String uri) {

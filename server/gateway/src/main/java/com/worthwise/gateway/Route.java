@@ -1,6 +1,5 @@
 package com.worthwise.gateway;
 
-import com.worthwise.gateway.admission.FloodGate;
 import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.auth.Permissions;
 import com.worthwise.gateway.http.ApiRequest;
@@ -51,14 +50,6 @@ record Route(
 
     boolean isBatch() {
         return segments.getLast().equals("batch");
-    }
-
-    FloodGate.Flow createFlow(String workspaceId) {
-        return new FloodGate.Flow(workspaceId, kind);
-    }
-
-    boolean isDocumentRequest() {
-        return segments.getLast().equals("{document_id}");
     }
 
     boolean isSearch() {

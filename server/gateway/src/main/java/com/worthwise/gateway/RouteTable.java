@@ -5,9 +5,9 @@ import com.worthwise.gateway.admin.BackupApi;
 import com.worthwise.gateway.admin.ClusterApi;
 import com.worthwise.gateway.admin.KeyApi;
 import com.worthwise.gateway.admin.TenantApi;
+import com.worthwise.gateway.admission.AdmissionControl;
 import com.worthwise.gateway.admission.NodeBroadcast;
 import com.worthwise.gateway.admission.RequestKind;
-import com.worthwise.gateway.admission.StartThrottle;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.admission.WorkspaceLimiter;
 import com.worthwise.gateway.admission.WriteClassifier;
@@ -42,9 +42,6 @@ final class RouteTable {
     private static final int MAX_ADMIN_REQUEST_COUNT = 256;
     private static final int GUARANTEED_ADMIN_BYTES = 16 << 10;
 
-    /** With fewer requests in flight, the machine is slow for another reason, and refusals would not help. */
-    private static final int MIN_SHEDDING_REQUEST_COUNT = 64;
-
     /** Each of the three memory reserves has this fraction of {@code gateway.max_in_flight_bytes}. */
     private static final int RESERVE_DIVISOR = 32;
 
@@ -53,7 +50,6 @@ final class RouteTable {
     private final Executor bodyExecutor;
 
     private final SearchApi search;
-    private final StartThrottle startThrottle;
     private final WorkspaceLimiter limiter;
     private final List<Route> routes = new ArrayList<>();
 
@@ -71,6 +67,7 @@ final class RouteTable {
             DirectoryCache directory,
             GatewayMetrics metrics,
             NodeBroadcast broadcast,
+            AdmissionControl admission,
             WorkspaceLimiter limiter) {
         this.metrics = metrics;
         this.limiter = limiter;
@@ -85,15 +82,13 @@ final class RouteTable {
         deletePool = new AdmissionPool("delete", maxWriteCount, new FairPool(reserveBytes, reserveBytes), metrics);
         readPool = new AdmissionPool("read", settings.get(GatewaySettings.MAX_CONCURRENT_READS), metrics);
         adminPool = new AdmissionPool("admin", MAX_ADMIN_REQUEST_COUNT, GUARANTEED_ADMIN_BYTES, metrics);
-        startThrottle = new StartThrottle(context.environment());
-        putPool.setStartThrottle(startThrottle);
-        readPool.setStartThrottle(startThrottle);
 
         addWriteRoutes(
                 context,
                 new LogWriter(
                         context,
                         metrics,
+                        admission,
                         settings.get(GatewaySettings.WRITE_LINGER),
                         settings.get(GatewaySettings.WRITE_TIMEOUT)));
         LogReader logReader = new LogReader(context);
@@ -107,7 +102,7 @@ final class RouteTable {
         addReadRoutes(
                 search,
                 new ReadApi(context, logReader, search.createFreshnessReader(), bodyExecutor),
-                new ListingApi(context, logReader, bodyExecutor));
+                new ListingApi(context, bodyExecutor));
         addAdminRoutes(new ClusterApi(context), new KeyApi(context, directory));
         addTenantRoutes(new TenantApi(context, broadcast, limiter));
     }
@@ -145,25 +140,12 @@ final class RouteTable {
         };
     }
 
-    /** Returns true if a request may be refused to relieve a network thread. Deletes and patches never are. */
-    boolean isSheddable(Route route, String workspaceId) {
-        return (route.pool().equals(putPool) || route.pool().equals(readPool))
-                && putPool.getRequestCount() + readPool.getRequestCount() >= MIN_SHEDDING_REQUEST_COUNT
-                && !route.pool().isLightWorkspace(workspaceId)
-                && !AdmissionPool.isLightWorkspace(
-                        List.of(putPool, updatePool, restrictionPool, deletePool, readPool), workspaceId);
-    }
-
     int countWorkspacesThrottledAtEmbedders() {
         return search.countThrottledWorkspaces();
     }
 
     ForwardedSearchHandler createForwardedSearchHandler(FairPool memoryPool) {
         return new ForwardedSearchHandler(search, readPool, memoryPool);
-    }
-
-    void start() {
-        startThrottle.start();
     }
 
     Executor getBodyExecutor() {

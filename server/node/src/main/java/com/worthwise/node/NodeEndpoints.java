@@ -58,9 +58,11 @@ final class NodeEndpoints implements HttpHandler {
     }
 
     @Override
-    public @Nullable HttpResponse shedRequest(String method, String uri) {
+    public void recordResponseDelay(long delayNanos) {
         HttpHandler gateway = node.getGateway();
-        return gateway == null ? null : gateway.shedRequest(method, uri);
+        if (gateway != null) {
+            gateway.recordResponseDelay(delayNanos);
+        }
     }
 
     @Override

@@ -46,7 +46,7 @@ public final class TenantMethods {
             new RpcMethod<>(
                     756, "list_largest_workspaces", ListLargestWorkspacesRequest.parser(), WorkspaceRanking.parser());
 
-    /** Any node: what the suspects cost it, and how it serves the other workspaces. */
+    /** Only nodes whose newest cluster version is 4 send and serve it. They ignore a node that does not. */
     public static final RpcMethod<ContentionRequest, ContentionReport> READ_CONTENTION =
             new RpcMethod<>(757, "read_contention", ContentionRequest.parser(), ContentionReport.parser());
 

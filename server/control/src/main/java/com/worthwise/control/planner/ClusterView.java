@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
  * @param pendingSplits the boundaries that split operations wait for
  * @param unsplittableStepTargets shards and partitions for which no split key was found recently
  * @param nodeCountSettled false while nodes are being added or removed, when a split to spread shards would be premature
- * @param overloaded true if a gateway has recently refused requests for overload, which optional copies would worsen
+ * @param overloaded true if most gateways have recently refused requests for all partitions, which optional copies would worsen
  */
 public record ClusterView(
         List<NodeView> nodes,

@@ -2,31 +2,31 @@ package com.worthwise.gateway.admission;
 
 import java.util.concurrent.TimeUnit;
 
-/** The kinds of request that a {@link FloodGate} limits separately, so that a workspace's flood of one does not delay its others. */
+/** The kinds of request that are admitted separately, so that a workspace's flood of one does not delay its others. */
 public enum RequestKind {
-    READ(100, 200, 64),
-    PUT(250, 500, 64),
+    READ(90, 1000, 3000),
+    PUT(200, 3000, 8000),
     /** An import waits for its responses, so it can be slowed down without refusals. */
-    BATCH(300, 3000, 64),
+    BATCH(200, 10_000, 20_000),
     /** The patches without readers, and the puts of workspaces. */
-    UPDATE(250, 5000, 8),
+    UPDATE(200, 3000, 8000),
     /** Patches of readers, and small batches of only those, restrictions and deletes. */
-    RESTRICTION(250, 5000, 8),
+    RESTRICTION(200, 3000, 8000),
     /** Deletes, and small batches of only deletes. A flood of restrictions does not delay them. */
-    DELETE(250, 5000, 8);
+    DELETE(200, 3000, 8000);
 
-    /** A request that takes longer has probably waited in a queue. */
-    final long queueingNanos;
+    /** The median latency above the base latency at which a workspace's or a partition's limit falls. */
+    final long targetDelayNanos;
 
-    /** A throttled request is refused if it would wait longer, unless it {@link #revokesAccess}. */
+    /** A longer wait in a queue that keeps growing shows an overload. */
+    final long overloadWaitNanos;
+
+    /** No request waits longer, unless it {@link #revokesAccess}. */
     final long maxWaitNanos;
 
-    /** From this size, two requests in flight can begin a flood. */
-    final int largeBodyBytes;
-
-    RequestKind(long queueingMillis, long maxWaitMillis, int largeBodyKibibytes) {
-        largeBodyBytes = largeBodyKibibytes << 10;
-        queueingNanos = TimeUnit.MILLISECONDS.toNanos(queueingMillis);
+    RequestKind(long targetDelayMillis, long overloadWaitMillis, long maxWaitMillis) {
+        targetDelayNanos = TimeUnit.MILLISECONDS.toNanos(targetDelayMillis);
+        overloadWaitNanos = TimeUnit.MILLISECONDS.toNanos(overloadWaitMillis);
         maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
     }
 

@@ -1,69 +1,54 @@
 /**
- * Decides which workspaces' requests a gateway runs.
+ * Decides which requests a gateway runs.
  *
- * <p>{@link com.worthwise.gateway.admission.WorkspaceLimiter} enforces the configured limits. It never refuses a delete or a patch
- * of readers. {@link com.worthwise.gateway.admission.UsageRecorder} charges each request to its workspace.
- * {@link com.worthwise.gateway.admission.FloodGate} needs no configuration, and limits a workspace only while it delays others.
+ * <p>{@link WorkspaceLimiter} enforces the configured limits. It never refuses a delete or a patch of readers. {@link UsageRecorder}
+ * charges each request to its workspace. The gateway's admission pools bound the number and the memory of requests.
+ * {@link AdmissionControl} bounds their delay, and needs no configuration.
  *
- * <h2>Overload</h2>
+ * <h2>One mechanism at three scopes</h2>
  *
- * <p>The fixed bounds of the admission pools limit memory, but not delay. So each stage that can be the bottleneck also
- * has a limit that follows its actual rate. These limits engage only after a sustained delay, so a burst, a garbage
- * collection or an election refuses nothing. None of them refuses a delete, a patch or an administrative request.
+ * <p>A {@link DelayLimit} bounds the running requests so that their median latency stays at a target, and an {@link AdmissionQueue}
+ * holds the others. Both are at the gateway that receives a request, before its body is parsed, so a refused request costs no other
+ * node anything. The latency covers every node that the request needs, without the query's embedding, and with the delay of the
+ * gateway's network thread. A flow is the requests of one {@link RequestKind} and one workspace, and a batch counts for its first
+ * workspace. A request passes up to three queues:
  *
- * <ul>
- *   <li>For a network thread, {@code runtime.http.ThreadLoad} refuses puts, batches and reads before their bodies are
- *       copied.
- *   <li>For a log partition, {@code document.PutThrottle} engages when its answers to this gateway have taken over 1 s
- *       for 2 s. The gateway then keeps 750 ms of writes unanswered, and refuses further single puts before it parses
- *       them.
- *   <li>For the apply of a store shard, the log's {@code BacklogAdmission} refuses puts, which
- *       {@code document.DeferredPuts} holds.
- *   <li>For searches, {@code search.SearchThrottle} engages when every complete search has, for 2 s, taken 300 ms more
- *       than twice the usual time after its embedding. The gateway then keeps 750 ms of searches in flight.
- *   <li>For a process in its first 3 minutes, {@link StartThrottle} engages when it uses 75% of its cores and has had
- *       over 1 s of puts and reads in flight for 0.5 s. The gateway then keeps 500 ms of them in flight, and at least
- *       48.
- *   <li>For the reads of a store, its {@code ReadQueue} serves the newest first.
- * </ul>
+ * <pre>
+ * queue of              steered by                             target   first limit   lowest limit
+ * a busy flow           its own requests, and the log's        90 ms    6             1
+ *                       deferrals; reads, and writes           200 ms
+ * a partition's writes  the same, for flows that are not busy  200 ms   none          16
+ * a partition           the reads of flows that are not busy   90 ms    none          4
+ * the gateway           their searches, at most 10 a second    45 ms    none          8
+ *                       from each partition
+ * </pre>
  *
- * <p>The three throttles answer 429, and end 2 s after their last refusal. Deletes and patches use capacity too: if
- * they alone exceed it, latency grows until their admission pool is full. A refusal costs CPU on the network threads,
- * which get only their share of a saturated machine, so some requests end as 503, 504 or {@code partial} instead of
- * 429. journal/overload.md has the counts.
+ * <p>A flow is busy from its seventh unanswered request. It passes its own queue instead of that of the partition's writes, and its
+ * latency steers no shared limit. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
+ * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
+ *
+ * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them. The shared queues start the request
+ * whose flow has the least unanswered work first, so workspaces get equal time in the slots, and a slow request costs more than a fast
+ * one.
+ *
+ * <h2>Refusals</h2>
+ *
+ * <p>A queue is overloaded when 1.75 times its capacity has arrived for a second while its limit fell. It also is when it has grown for
+ * 1.5 s, a lower limit has lowered the latency, and a read has waited 1 s or a write 3 s. Until then requests wait, for up to 3 s
+ * (reads), 8 s (single writes) or 20 s (batches). An overloaded queue holds 25 ms of work and no request for over 60 ms, and refuses the
+ * heaviest flows first. That ends after a second in which 95% of the arrivals started.
+ *
+ * <p>While most gateways' own queues are overloaded, the controller postpones optional copies, and tells all gateways, so that none
+ * takes the capacity that the others give up.
  *
  * <h2>Floods</h2>
  *
- * <p>No order of a queue protects small workspaces once the cores are saturated, so {@link FloodGate} limits a flood
- * before its work starts. A flow is the requests of one {@link RequestKind} and one workspace. A
- * batch counts for its first workspace.
+ * <p>Other workspaces wait in the same cores and disks as a flow's running requests. So an overloaded flow that offers twice its highest
+ * recent rate beside other workspaces, or five times alone, gets a target of 10 ms, or a quarter above its latency at the lowest limit.
+ * That ends when its rate falls. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
+ * gets another trial. The log names it, and {@code worthwise_gateway_throttled_flows} counts the overloaded flows.
  *
- * <ol>
- *   <li>Each node sums the time of store reads, log reads and handlers by workspace, disk waits included.
- *       {@link UsageRecorder} adds an estimate for writes and responses from their sizes. The stores' work for a write
- *       follows its acknowledgment, so the window reacts to it late.
- *   <li>While a flow has 8 requests in flight that are slow or refused, its gateway polls all nodes four times a
- *       second.
- *   <li>A flow that reaches 8 requests in flight, or 2 large ones, and twice as many as the others in its admission pool,
- *       is bounded at once by a {@link FloodOnset}. So is a dominant one that falls behind its arrivals. Its excess waits for up to
- *       3 s without refusals, and then it is released or gets a window.
- *   <li>A {@link FloodWindow} also engages if, for a second, the flow demands twice as much of some node as all other
- *       workspaces together, while those are active. Either two thirds of the flow must be refused, or it has 64
- *       requests and 750 ms of work running and the others are late. A search is late 50 ms after its embedding, and a
- *       document request after 250 ms.
- *   <li>The window bounds the flow's running requests, and stores serve the other workspaces' reads first. While two
- *       thirds are refused, a search counts as late from 1.5 times its usual p95, and the window can fall to one
- *       request for an eighth of the time.
- *   <li>A request gets 429 after 50 ms if it would wait over 200 ms (reads), 500 ms (puts), 3 s (batches) or 5 s
- *       (patches without readers). Deletes and restrictions wait instead, as many as their admission pool holds.
- *   <li>The flow is released 3 s after its last wait. The window also grows once the flow dominates no node, or the
- *       others are idle. If the others stay late although the flow is throttled, a {@link FloodProbe} tests whether it
- *       can be served in full.
- *   <li>A flow is regular while it offers at most 1.5 times what the gateway served for it in the minute before. It is
- *       limited only after 4 s, and probed after every 2 s of refusals.
- * </ol>
- *
- * <p>The log names a throttled workspace, and {@code worthwise_gateway_throttled_flows} counts the flows.
+ * <p>journal/admission-control.md has the measurements and the designs that failed.
  */
 @NullMarked
 package com.worthwise.gateway.admission;

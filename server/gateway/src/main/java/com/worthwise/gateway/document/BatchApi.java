@@ -151,7 +151,7 @@ public final class BatchApi {
                 }
             }
             case WriteOutcome.Failed failed -> {
-                metrics.countFailedWrite(failed.error().getCode());
+                metrics.countFailedWrite(failed.error());
                 failed.error().writeFields(json);
             }
         }

@@ -58,13 +58,11 @@ public final class ListingApi {
     private static final ByteString WORKSPACE_CURSOR_PREFIX = ByteString.copyFromUtf8("ws:");
 
     private final PartitionReader reader;
-    private final LogReader logReader;
     private final Clock clock;
     private final Executor workerExecutor;
 
-    public ListingApi(NodeContext context, LogReader logReader, Executor workerExecutor) {
+    public ListingApi(NodeContext context, Executor workerExecutor) {
         reader = new PartitionReader(context);
-        this.logReader = logReader;
         clock = context.environment().getClock();
         this.workerExecutor = workerExecutor;
     }
@@ -221,10 +219,9 @@ public final class ListingApi {
 
     private <R extends MessageLite> CompletableFuture<R> readListing(
             RpcMethod<ListDocumentsRequest, R> method, ListDocumentsRequest request) {
-        return logReader.readFromLeader(
+        return reader.readLargeResponse(
                 request.getWorkspaceKey(),
                 method,
-                EXPECTED_LISTING_BYTES,
                 route -> request.toBuilder()
                         .setPartitionId(route.getPartitionId())
                         .build());

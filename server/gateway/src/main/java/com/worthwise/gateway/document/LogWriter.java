@@ -1,6 +1,6 @@
 package com.worthwise.gateway.document;
 
-import com.google.protobuf.ByteString;
+import com.worthwise.gateway.admission.AdmissionControl;
 import com.worthwise.gateway.admission.UsageRecorder;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.protocol.Overwrites;
@@ -33,26 +33,25 @@ public final class LogWriter {
     private final AtomicLong retainedEditBytes = new AtomicLong();
     private final NodeContext context;
     private final GatewayMetrics metrics;
+    private final AdmissionControl admission;
     private final UsageRecorder usage;
     private final WriteFlusher flusher;
     private final AckLatency ackLatency = new AckLatency();
     private final Duration timeout;
     private final Map<Long, PartitionWriteQueue> queuesByPartitionId = new ConcurrentHashMap<>();
 
-    public LogWriter(NodeContext context, GatewayMetrics metrics, Duration linger, Duration timeout) {
+    public LogWriter(
+            NodeContext context,
+            GatewayMetrics metrics,
+            AdmissionControl admission,
+            Duration linger,
+            Duration timeout) {
         this.context = context;
         this.metrics = metrics;
+        this.admission = admission;
         usage = new UsageRecorder(context.meter());
         flusher = new WriteFlusher(context.environment(), linger);
         this.timeout = timeout;
-    }
-
-    /** Throws the refusal of a put of {@code documentKey} if its partition is overloaded. */
-    void requirePutCapacity(ByteString documentKey, boolean lightWorkspace) {
-        PartitionRoute route = context.router().findRoute(documentKey);
-        if (route != null) {
-            getQueue(route).requirePutCapacity(documentKey, lightWorkspace);
-        }
     }
 
     /** Returns the version of {@code operation} once it is durable, or fails with its {@link ApiException}. */
@@ -160,7 +159,7 @@ public final class LogWriter {
         return queuesByPartitionId.computeIfAbsent(
                 route.getPartitionId(),
                 _ -> new PartitionWriteQueue(
-                        context, route, metrics, flusher, ackLatency, timeout, this::handleFailure));
+                        context, route, metrics, admission, flusher, ackLatency, timeout, this::handleFailure));
     }
 
     private long getNowMillis() {

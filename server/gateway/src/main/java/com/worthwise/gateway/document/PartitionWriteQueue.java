@@ -1,9 +1,11 @@
 package com.worthwise.gateway.document;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.worthwise.gateway.admission.AdmissionControl;
+import com.worthwise.gateway.admission.RequestKind;
 import com.worthwise.gateway.metrics.GatewayMetrics;
 import com.worthwise.gateway.partition.PartitionReader;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
@@ -53,6 +55,10 @@ final class PartitionWriteQueue {
     /** A put with less time left is refused instead of deferred. */
     private static final long MIN_DEFERRED_REMAINING_MILLIS = 1000;
 
+    private static final Duration DEFERRAL = Duration.ofMillis(100);
+    /** The leader paces a larger put as an import, also if no store lags. */
+    private static final int MAX_SMALL_PUT_BYTES = 16 << 10;
+
     private static final Duration MIN_STALL_TIMEOUT = Duration.ofMillis(75);
     private static final Duration MAX_STALL_TIMEOUT = Duration.ofMillis(500);
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
@@ -69,8 +75,7 @@ final class PartitionWriteQueue {
     private final WriteFlusher flusher;
     private final AckLatency ackLatency;
     private final EventLoop timer;
-    private final PutThrottle throttle;
-    private final DeferredPuts deferredPuts;
+    private final AdmissionControl admission;
     private final EditEncoder encoder;
     private final HedgePolicy stallPolicy = new HedgePolicy(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
 
@@ -97,6 +102,7 @@ final class PartitionWriteQueue {
             NodeContext context,
             PartitionRoute route,
             GatewayMetrics metrics,
+            AdmissionControl admission,
             WriteFlusher flusher,
             AckLatency ackLatency,
             Duration timeout,
@@ -108,19 +114,10 @@ final class PartitionWriteQueue {
         this.onFailure = onFailure;
         reader = new PartitionReader(context);
         timer = context.environment().getTimer();
-        throttle = new PutThrottle(context.environment().getClock());
+        this.admission = admission;
         this.flusher = flusher;
         this.ackLatency = ackLatency;
         encoder = new EditEncoder(context.environment(), route);
-        deferredPuts = new DeferredPuts(context.environment(), this::resumeSinglePuts);
-    }
-
-    /** See {@link PutThrottle#requireCapacity} and {@link DeferredPuts#requireCapacity}. */
-    void requirePutCapacity(ByteString documentKey, boolean lightWorkspace) {
-        throttle.requireCapacity(lightWorkspace);
-        if (!lightWorkspace) {
-            deferredPuts.requireCapacity(documentKey);
-        }
     }
 
     boolean canEncodeEdits() {
@@ -141,7 +138,6 @@ final class PartitionWriteQueue {
             } else {
                 singleWrites.add(write);
             }
-            throttle.recordEnqueuedWrite();
         }
         queuedBytes += write.getSizeBytes();
     }
@@ -238,12 +234,9 @@ final class PartitionWriteQueue {
         long nowMillis = getNowMillis();
         List<PendingWrite> expired = bulkWrites.removeExpiredWrites(nowMillis);
         while (!singleWrites.isEmpty() && singleWrites.getFirst().isExpired(nowMillis)) {
-            throttle.recordFailedWrites(1);
             expired.add(singleWrites.removeFirst());
         }
-        List<PendingWrite> expiredRevocations = revocations.removeLeadingElements(write -> write.isExpired(nowMillis));
-        throttle.recordFailedWrites(expiredRevocations.size());
-        expired.addAll(expiredRevocations);
+        expired.addAll(revocations.removeLeadingElements(write -> write.isExpired(nowMillis)));
         queuedBytes -= sumBytes(expired);
         return expired;
     }
@@ -324,7 +317,6 @@ final class PartitionWriteQueue {
             List<PendingWrite> deferred;
             int singleCount = countSingleWrites(writes);
             if (failure == null) {
-                throttle.recordAnsweredWrites(singleCount, writes.getFirst().getEnqueuedMillis());
                 lastResponseMillis = getNowMillis();
                 stallPolicy.recordCall(sentMillis, getNowMillis());
                 if (singleCount > 0) {
@@ -333,16 +325,13 @@ final class PartitionWriteQueue {
                 }
                 deferred = handleResponse(writes, response);
             } else {
-                throttle.recordFailedWrites(singleCount);
                 context.router().learnFromFailure(failure);
                 deferred = handleFailure(writes, RpcException.fromFailure(failure));
             }
             if (singleCount == 0) {
                 finishBulkRequest(writes, deferred);
-            } else if (failure == null) {
-                deferredPuts
-                        .recordAnswer(singleCount - deferred.size(), deferred, response.getLaggingRangesList())
-                        .forEach(put -> put.completeWithError(WriteOutcome.createStoreLagError()));
+            } else if (!deferred.isEmpty()) {
+                deferSinglePuts(deferred);
             }
             requestFlush();
         });
@@ -424,7 +413,7 @@ final class PartitionWriteQueue {
         queuedBytes += sumBytes(deferred);
         boolean overdue = writes.getFirst().isExpired(getNowMillis() + timeout.toMillis() / 2);
         if (bulkWrites.finishRequest(sumBytes(writes), deferred, areSingleWritesSlow(), overdue)) {
-            timer.schedule(DeferredPuts.DEFERRAL, this::resumeBulkWrites);
+            timer.schedule(DEFERRAL, this::resumeBulkWrites);
         }
     }
 
@@ -443,9 +432,18 @@ final class PartitionWriteQueue {
         requestFlush();
     }
 
-    private void resumeSinglePuts(List<PendingWrite> deferred) {
-        deferred.forEach(this::addWrite);
-        requestFlush();
+    /** The puts keep their slots meanwhile, so the admission limits, which each deferral lowers, bound the resent ones. */
+    private void deferSinglePuts(List<PendingWrite> puts) {
+        for (PendingWrite put : puts) {
+            admission.recordDeferral(
+                    Keys.getWorkspaceId(put.getKey()),
+                    put.getOperations().getFirst().hasPatch() ? RequestKind.UPDATE : RequestKind.PUT,
+                    put.getSizeBytes() <= MAX_SMALL_PUT_BYTES);
+        }
+        timer.schedule(DEFERRAL, () -> {
+            puts.forEach(this::addWrite);
+            requestFlush();
+        });
     }
 
     private static int countSingleWrites(List<PendingWrite> writes) {

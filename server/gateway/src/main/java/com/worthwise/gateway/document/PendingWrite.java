@@ -32,7 +32,6 @@ final class PendingWrite {
     private final List<WriteOutcome> settledOutcomes = new ArrayList<>();
     private int retryCount;
     private long enqueuedMillis;
-    private long firstDeferralMillis = Long.MAX_VALUE;
     private long versionBound;
 
     /** Why the outcome of an earlier attempt is unknown, or null if no attempt can have taken effect. */
@@ -168,12 +167,6 @@ final class PendingWrite {
 
     boolean isExpired(long nowMillis) {
         return nowMillis >= deadlineMillis;
-    }
-
-    /** Records a refusal for a lagging store, and returns the time since the first one. */
-    long recordDeferral(long nowMillis) {
-        firstDeferralMillis = Math.min(firstDeferralMillis, nowMillis);
-        return nowMillis - firstDeferralMillis;
     }
 
     /** Returns the number of earlier retries. */

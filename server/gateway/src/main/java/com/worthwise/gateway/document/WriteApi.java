@@ -38,7 +38,6 @@ public final class WriteApi {
 
     public CompletableFuture<HttpResponse> putDocument(ApiRequest request) {
         ByteString key = request.createDocumentKey();
-        writer.requirePutCapacity(key, request.getAdmission().isLightWorkspace());
         String workspaceId = request.getPathParameter("workspace_id");
         limiter.admitWrite(workspaceId);
         OperationFields fields = parseFields(request);

@@ -2,6 +2,7 @@ package com.worthwise.gateway.document;
 
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RefusalSource;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import java.util.List;
@@ -55,8 +56,12 @@ sealed interface WriteOutcome {
             case WORKSPACE_RESTORING ->
                 createFailure(ErrorCode.UNAVAILABLE, "the workspace is being restored from a backup");
             case DISK_FULL ->
-                createFailure(ErrorCode.OVERLOADED, "the disk of the workspace's log partition is nearly full");
-            case STORE_LAGGING -> new Failed(createStoreLagError());
+                new Failed(ApiException.ofOverload(
+                        RefusalSource.DISK, "the disk of the workspace's log partition is nearly full"));
+            case STORE_LAGGING ->
+                new Failed(ApiException.ofOverload(
+                        RefusalSource.STORE_LAG,
+                        "a store applies the workspace's changes more slowly than they arrive"));
             case DEFERRED ->
                 createFailure(
                         ErrorCode.OVERLOADED,
@@ -65,11 +70,6 @@ sealed interface WriteOutcome {
             case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };
-    }
-
-    static ApiException createStoreLagError() {
-        return new ApiException(
-                ErrorCode.OVERLOADED, "a store applies the workspace's changes more slowly than they arrive");
     }
 
     /** Returns true if the restore that {@code result} names is after the {@code max_overwritten_version} that the client sent. */

@@ -39,20 +39,12 @@
  *
  * <h2>Lagging stores</h2>
  *
- * <p>{@link DeferredPuts} holds the puts that the leader refused for a lagging store, and sends some again every 100
- * ms, until 1 s before their timeout. A partition may hold 3 s of its single writes, between 256 and 2,048. Beyond
- * that, new puts for the lagging ranges get 429 at once if their workspace holds at least an average share, and so do
- * its puts that have waited 2 s. From then on the partition holds only 64 while the overload lasts, unless a few
- * workspaces cause it.
+ * <p>A single write that the leader refused for a lagging store is sent again every 100 ms, until 1 s before its timeout. It keeps its
+ * admission slot, and each deferral lowers the limit of its workspace or partition, so the excess waits or gets 429 before it is parsed.
  *
  * <p>Bulk writes travel in requests of their own, at most 8 at a time, behind the single writes ({@link BulkQueue}). A
  * refused one returns to the front, pauses its workspace for 100 ms, and halves the bytes in flight, down to 128 KiB.
  * So does every answer while the gateway's single writes take over 125 ms on average, because the import then competes
  * for CPU or disks. Writes that have used half of their timeout keep 1 MiB in flight.
- *
- * <h2>Reads</h2>
- *
- * <p>{@link LogReader} sends at most four gets or listings of one workspace to the log at a time, and fewer large ones.
- * The others wait, and get 429 after 3 s.
  */
 package com.worthwise.gateway.document;

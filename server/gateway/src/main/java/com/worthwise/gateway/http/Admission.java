@@ -8,9 +8,6 @@ public interface Admission {
     /** Charges the request to {@code workspaceId}, which its path does not name, or throws a refusal. */
     void assignWorkspace(String workspaceId);
 
-    /** Returns true if other workspaces cause most requests of this kind, so that an overload must refuse theirs first. */
-    boolean isLightWorkspace();
-
     /** Returns true for a large request of a workspace with many bytes in flight, which waits behind other writes. */
     boolean isBulkRequest();
 }

@@ -22,6 +22,7 @@ public final class ApiException extends RuntimeException {
 
     private final ErrorCode code;
     private final boolean retryable;
+    private final RefusalSource refusalSource;
     private final transient JsonOutput.FieldWriter extraFields;
 
     public ApiException(ErrorCode code, String detail) {
@@ -29,10 +30,33 @@ public final class ApiException extends RuntimeException {
     }
 
     private ApiException(ErrorCode code, String detail, boolean retryable, JsonOutput.FieldWriter extraFields) {
+        this(
+                code,
+                detail,
+                retryable,
+                extraFields,
+                switch (code) {
+                    case RATE_LIMITED -> RefusalSource.RATE_LIMIT;
+                    case BACKLOG_FULL -> RefusalSource.BACKLOG;
+                    default -> RefusalSource.BACKEND;
+                });
+    }
+
+    private ApiException(
+            ErrorCode code,
+            String detail,
+            boolean retryable,
+            JsonOutput.FieldWriter extraFields,
+            RefusalSource refusalSource) {
         super(detail, null, false, false);
+        this.refusalSource = refusalSource;
         this.code = code;
         this.retryable = retryable;
         this.extraFields = extraFields;
+    }
+
+    public static ApiException ofOverload(RefusalSource source, String detail) {
+        return new ApiException(ErrorCode.OVERLOADED, detail, true, _ -> {}, source);
     }
 
     public static ApiException ofInvalidRequest(String detail) {
@@ -128,6 +152,11 @@ public final class ApiException extends RuntimeException {
 
     public ErrorCode getCode() {
         return code;
+    }
+
+    /** The result has a meaning only for status 429. */
+    public RefusalSource getRefusalSource() {
+        return refusalSource;
     }
 
     /** Writes the fields of the problem into the current object. */

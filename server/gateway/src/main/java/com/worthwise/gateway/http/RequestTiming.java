@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The phases of the last finished attempt of a search, which can have run on another node. Thread-safe. */
 public final class RequestTiming {
     private volatile @Nullable SearchDurations durations;
+    private volatile boolean waitsForVersion;
 
     public void setDurations(SearchDurations durations) {
         this.durations = durations;
@@ -15,6 +16,20 @@ public final class RequestTiming {
 
     public @Nullable SearchDurations getDurations() {
         return durations;
+    }
+
+    /** Records that the search has a {@code min_version}, so that its duration can be that of a store's lag. */
+    public void markVersionWait() {
+        waitsForVersion = true;
+    }
+
+    public boolean waitsForVersion() {
+        return waitsForVersion;
+    }
+
+    public long getEmbedNanos() {
+        SearchDurations phases = durations;
+        return phases == null ? 0 : TimeUnit.MICROSECONDS.toNanos(phases.getEmbedMicros());
     }
 
     /**

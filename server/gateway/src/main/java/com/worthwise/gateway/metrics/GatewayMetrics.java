@@ -1,12 +1,15 @@
 package com.worthwise.gateway.metrics;
 
+import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RefusalSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,7 @@ public final class GatewayMetrics {
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
     private final Map<ErrorCode, Counter> failedWriteCounters = new EnumMap<>(ErrorCode.class);
     private final Map<ErrorCode, Counter> batchErrorCounters = new EnumMap<>(ErrorCode.class);
+    private final Map<RefusalSource, Counter> refusalCounters = new EnumMap<>(RefusalSource.class);
     private final Timer searchLag;
 
     /** The events that are counted without labels. */
@@ -80,6 +84,15 @@ public final class GatewayMetrics {
                             "code",
                             code.getCode()));
         }
+        for (RefusalSource source : RefusalSource.values()) {
+            refusalCounters.put(
+                    source,
+                    createCounter(
+                            "refusals",
+                            "Requests and operations of batches that got status 429, by the mechanism that refused them",
+                            "source",
+                            source.name().toLowerCase(Locale.ROOT)));
+        }
         searchLag = createTimer("search.lag", "lag_ms of search responses", DURATION_BUCKETS);
     }
 
@@ -103,30 +116,43 @@ public final class GatewayMetrics {
                 .register(registry);
     }
 
+    public void registerAdmissionGauges(Supplier<Number> throttledFlowCount, Supplier<Number> gatewayLimit) {
+        Gauge.builder(PREFIX + "throttled.flows", throttledFlowCount)
+                .description("Pairs of a workspace and a kind of request whose own queue is overloaded")
+                .register(registry);
+        Gauge.builder(PREFIX + "admission.limit", gatewayLimit)
+                .description("The limit on this gateway's running requests, or 0 while there is none")
+                .register(registry);
+    }
+
     public void countEvent(Event event) {
         Objects.requireNonNull(eventCounters.get(event)).increment();
     }
 
-    public void countError(ErrorCode code, boolean writeRequest) {
-        Objects.requireNonNull(errorCounters.get(code)).increment();
+    public void countError(ApiException error, boolean writeRequest) {
+        Objects.requireNonNull(errorCounters.get(error.getCode())).increment();
         if (writeRequest) {
-            Objects.requireNonNull(failedWriteCounters.get(code)).increment();
+            Objects.requireNonNull(failedWriteCounters.get(error.getCode())).increment();
         }
+        countRefusal(error);
     }
 
     /** Counts one operation of a batch. */
-    public void countFailedWrite(ErrorCode code) {
-        Objects.requireNonNull(batchErrorCounters.get(code)).increment();
-        Objects.requireNonNull(failedWriteCounters.get(code)).increment();
-    }
-
-    long getFailureCount(ErrorCode code) {
-        return (long) (Objects.requireNonNull(errorCounters.get(code)).count()
-                + Objects.requireNonNull(failedWriteCounters.get(code)).count());
+    public void countFailedWrite(ApiException error) {
+        Objects.requireNonNull(batchErrorCounters.get(error.getCode())).increment();
+        Objects.requireNonNull(failedWriteCounters.get(error.getCode())).increment();
+        countRefusal(error);
     }
 
     public void recordSearchLag(long lagMillis) {
         searchLag.record(lagMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void countRefusal(ApiException error) {
+        if (error.getCode().getStatus() == ErrorCode.OVERLOADED.getStatus()) {
+            Objects.requireNonNull(refusalCounters.get(error.getRefusalSource()))
+                    .increment();
+        }
     }
 
     private Counter createCounter(String name, String description, String... tags) {

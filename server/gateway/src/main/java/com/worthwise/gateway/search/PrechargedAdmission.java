@@ -36,11 +36,6 @@ final class PrechargedAdmission implements Admission {
     }
 
     @Override
-    public boolean isLightWorkspace() {
-        return delegate.isLightWorkspace();
-    }
-
-    @Override
     public boolean isBulkRequest() {
         return delegate.isBulkRequest();
     }

@@ -6,6 +6,7 @@ import com.worthwise.embedder.EmbeddingException;
 import com.worthwise.embedder.Excerpts;
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.ErrorCode;
+import com.worthwise.gateway.http.RefusalSource;
 import com.worthwise.gateway.http.RequestTrace;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.Clock;
@@ -181,8 +182,8 @@ final class QueryEmbedder {
                         ApiException.quoteInput(Keys.getWorkspaceId(query.workspaceKey)));
             }
         }
-        query.vector.completeExceptionally(new ApiException(
-                ErrorCode.OVERLOADED, "the workspace's searches exceed its share of the query embedder"));
+        query.vector.completeExceptionally(ApiException.ofOverload(
+                RefusalSource.EMBEDDER, "the workspace's searches exceed its share of the query embedder"));
     }
 
     /** Frees the slot of a query that has started, and will not be sent again. */

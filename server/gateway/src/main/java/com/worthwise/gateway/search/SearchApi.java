@@ -19,7 +19,6 @@ import com.worthwise.protocol.message.SearchKeywordsRequest;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.node.NodeContext;
-import com.worthwise.routing.tenant.ContentionMonitor;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.http.HttpResponse;
@@ -46,10 +45,8 @@ public final class SearchApi {
 
     private final SearchContext context;
     private final SearchForwarder forwarder;
-    private final ContentionMonitor contention;
     private final QueryModels models;
     private final DocumentExplainer explainer;
-    private final SearchThrottle throttle = new SearchThrottle();
 
     /** The first query loads the classes of the analyzer, which must not block a network thread. */
     private volatile boolean analyzerLoaded;
@@ -76,7 +73,6 @@ public final class SearchApi {
                 new ConcurrentHashMap<>(),
                 false,
                 ReadConfirmation.getDefaultInstance());
-        contention = node.meter().getContention();
         forwarder = new SearchForwarder(context, queryLinger);
         models = new QueryModels(context, embedders, queryLinger);
         node.controllerLink().addParticipant(models);
@@ -96,6 +92,9 @@ public final class SearchApi {
     public CompletableFuture<HttpResponse> searchWorkspace(ApiRequest request) {
         SearchQuery query = SearchQuery.parseRequest(request);
         long deadlineMillis = context.getNowMillis() + query.getTimeoutMillis();
+        if (query.getMinVersion() > 0) {
+            request.getTiming().markVersionWait();
+        }
         return forwarder.routeSearch(
                 request,
                 query,
@@ -146,7 +145,6 @@ public final class SearchApi {
                                     new SearchHistory.SearchKind(workspaceKey, query.getTopK()),
                                     context.getNowMillis()));
         }
-        throttle.admitSearch(admission.isLightWorkspace(), context.getNowMillis());
         query.startTimer(context.environment().getClock());
         return models.runWithModel(
                         query,
@@ -168,7 +166,6 @@ public final class SearchApi {
                                                             createRanking,
                                                             deadlineMillis));
                                 }))
-                .whenComplete((_, _) -> throttle.releaseSearch())
                 .thenCompose(result -> createResponse(result, query).thenApply(response -> {
                     if (query.getTopK() > MAX_INLINE_HIT_COUNT
                             && query.countContextChunks() == 0
@@ -192,7 +189,6 @@ public final class SearchApi {
             Function<ShardPlan, Ranking> createRanking,
             long deadlineMillis) {
         long startMillis = context.getNowMillis();
-        long startNanos = context.environment().getClock().getMonotonicNanos();
         return executeSearch(searchContext, query, workspaceKey, createRanking, deadlineMillis, null)
                 .exceptionallyCompose(failure -> {
                     ApiException error = ApiException.fromFailure(failure);
@@ -204,13 +200,6 @@ public final class SearchApi {
                 .thenApply(result -> {
                     if (result.partial() && result.hits().isEmpty()) {
                         refuseIfOverloaded(workspaceKey, startMillis, deadlineMillis);
-                    }
-                    if (!result.partial() && !query.isExact() && query.getMinVersion() == 0) {
-                        long nowMillis = context.getNowMillis();
-                        throttle.recordResult(nowMillis - startMillis, nowMillis);
-                        contention.recordSearch(
-                                Keys.getWorkspaceId(workspaceKey),
-                                context.environment().getClock().getMonotonicNanos() - startNanos);
                     }
                     return result;
                 });

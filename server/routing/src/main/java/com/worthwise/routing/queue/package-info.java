@@ -4,8 +4,7 @@
  *
  * <p>A fixed bound limits memory, but is too large to limit delay. So a stage that can be the bottleneck also has a
  * {@link CongestionWindow}: the work that its consumer has completed in the last 2 s, scaled to the target delay, and
- * at least 128 operations. The gateway's {@code PutThrottle} and {@code SearchThrottle}, and the log's
- * {@code BacklogAdmission}, each use one.
+ * at least 128 operations. The log's {@code BacklogAdmission} uses one.
  */
 @NullMarked
 package com.worthwise.routing.queue;

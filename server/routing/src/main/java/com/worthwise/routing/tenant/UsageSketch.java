@@ -17,16 +17,13 @@ final class UsageSketch {
     private static final int MEASURE_COUNT = UsageMeasure.BUSY_NANOS_VALUE + 1;
 
     private final Map<String, long[]> sumsById = new LinkedHashMap<>();
-    private final long[] totals = new long[MEASURE_COUNT];
 
     void addAmount(String workspaceId, UsageMeasure measure, long amount) {
         getSums(workspaceId)[measure.getNumber()] += amount;
-        totals[measure.getNumber()] += amount;
     }
 
     void addSketch(UsageSketch other) {
         other.sumsById.forEach((workspaceId, amounts) -> addAmounts(getSums(workspaceId), amounts));
-        addAmounts(totals, other.totals);
     }
 
     /** Adds the positive sums of {@code measure}, multiplied by {@code weight}, to {@code valuesById}. */
@@ -36,23 +33,6 @@ final class UsageSketch {
                 valuesById.merge(workspaceId, weight * (double) sums[measure.getNumber()], Double::sum);
             }
         });
-    }
-
-    long getSum(String workspaceId, UsageMeasure measure) {
-        long[] sums = sumsById.get(workspaceId);
-        return sums == null ? 0 : sums[measure.getNumber()];
-    }
-
-    long findMaxSum(UsageMeasure measure) {
-        return sumsById.values().stream()
-                .mapToLong(sums -> sums[measure.getNumber()])
-                .max()
-                .orElse(0);
-    }
-
-    /** Returns the exact sum over all workspaces. */
-    long getTotal(UsageMeasure measure) {
-        return totals[measure.getNumber()];
     }
 
     private static void addAmounts(long[] sums, long[] amounts) {

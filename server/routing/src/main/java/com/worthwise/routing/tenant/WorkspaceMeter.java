@@ -1,51 +1,36 @@
 package com.worthwise.routing.tenant;
 
 import com.worthwise.protocol.TenantMethods;
-import com.worthwise.protocol.message.ContentionReport;
 import com.worthwise.protocol.message.UsageMeasure;
 import com.worthwise.protocol.message.WorkspaceRanking;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Measures what each workspace uses of one node, for the last second and the last minute. Thread-safe. */
+/** Measures what each workspace uses of one node, in the last minute. Thread-safe. */
 public final class WorkspaceMeter {
     private static final int SECONDS_PER_SLICE = 10;
     private static final int WINDOW_SECONDS = 60;
 
     private final Clock clock;
-    private final ContentionMonitor contention;
 
     /** The completed seconds, by their number divided by {@link #SECONDS_PER_SLICE}. */
     private final NavigableMap<Long, UsageSketch> slicesByNumber = new TreeMap<>();
 
     private long secondNumber;
     private UsageSketch currentSecond = new UsageSketch();
-    private UsageSketch previousSecond = new UsageSketch();
 
     public WorkspaceMeter(Clock clock) {
         this.clock = clock;
-        contention = new ContentionMonitor(clock);
         secondNumber = Math.floorDiv(clock.getMonotonicMillis(), 1000);
     }
 
-    public ContentionMonitor getContention() {
-        return contention;
-    }
-
     public void registerHandlers(NodeEnvironment environment) {
-        environment
-                .getTransport()
-                .registerHandler(
-                        TenantMethods.READ_CONTENTION,
-                        request -> CompletableFuture.completedFuture(addRecentCosts(
-                                contention.createReport(request.getSuspectIdsList()), request.getQueueingIdsList())));
         environment
                 .getTransport()
                 .registerHandler(
@@ -99,27 +84,6 @@ public final class WorkspaceMeter {
         return WorkspaceRankings.rankValues(ratesById, TenantMethods.MAX_RANKING_SIZE);
     }
 
-    /** Returns the highest mean per second of {@code workspaceId} in a slice of the last minute. */
-    public synchronized double findPeakRate(String workspaceId, UsageMeasure measure) {
-        advanceTime();
-        return (double) slicesByNumber.values().stream()
-                        .mapToLong(slice -> slice.getSum(workspaceId, measure))
-                        .max()
-                        .orElse(0)
-                / SECONDS_PER_SLICE;
-    }
-
-    /** Adds the busy times of this second and the previous one to {@code report}. */
-    private synchronized ContentionReport addRecentCosts(ContentionReport.Builder report, List<String> workspaceIds) {
-        advanceTime();
-        UsageMeasure busy = UsageMeasure.BUSY_NANOS;
-        workspaceIds.forEach(
-                id -> report.addBusyNanos(currentSecond.getSum(id, busy) + previousSecond.getSum(id, busy)));
-        return report.setTotalBusyNanos(currentSecond.getTotal(busy) + previousSecond.getTotal(busy))
-                .setMaxBusyNanos(currentSecond.findMaxSum(busy) + previousSecond.findMaxSum(busy))
-                .build();
-    }
-
     private long countSecondsInWindow(long sliceNumber) {
         return (sliceNumber + 1) * SECONDS_PER_SLICE - (secondNumber + 1 - WINDOW_SECONDS);
     }
@@ -132,7 +96,6 @@ public final class WorkspaceMeter {
         slicesByNumber
                 .computeIfAbsent(Math.floorDiv(secondNumber, SECONDS_PER_SLICE), _ -> new UsageSketch())
                 .addSketch(currentSecond);
-        previousSecond = nowNumber == secondNumber + 1 ? currentSecond : new UsageSketch();
         currentSecond = new UsageSketch();
         secondNumber = nowNumber;
         slicesByNumber.keySet().removeIf(number -> countSecondsInWindow(number) <= 0);

@@ -27,6 +27,5 @@ class UsageSketchTest {
 
         assertThat(writes).hasSizeLessThanOrEqualTo(UsageSketch.CAPACITY).containsEntry("writer", 5000.0);
         assertThat(searches).isEqualTo(Map.of("reader", 10.0));
-        assertThat(sketch.getTotal(UsageMeasure.WRITES)).isEqualTo(1_005_000);
     }
 }

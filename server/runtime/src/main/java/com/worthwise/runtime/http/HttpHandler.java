@@ -37,11 +37,6 @@ public interface HttpHandler {
     /** Reports a request that the server or {@link #screenRequest} has refused. Its {@code head} can be incomplete. */
     default void recordRefusal(HttpRequest head, HttpResponse refusal) {}
 
-    /**
-     * Returns a response that refuses a request, or null for one that must be served even now. The server calls this
-     * before it reads the body, and only while its network thread is overloaded.
-     */
-    default @Nullable HttpResponse shedRequest(String method, String uri) {
-        return null;
-    }
+    /** Reports how long a response has waited for the network thread of its connection. */
+    default void recordResponseDelay(long delayNanos) {}
 }

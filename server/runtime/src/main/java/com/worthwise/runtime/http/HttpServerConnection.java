@@ -23,7 +23,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +51,6 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     private final int connectionBytes;
     private final RequestDecompressor decompressor;
     private final HeadMemory headMemory;
-    private final ThreadLoad load;
     private final ConnectionBudget.Slot slot;
     private final Queue<Exchange> queuedExchanges = new ArrayDeque<>();
     private @Nullable Exchange receivingExchange;
@@ -74,7 +72,6 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         final FairPool.Lease memory;
         BodyBuffer body = new BodyBuffer(0);
         boolean screened;
-        boolean shed;
         boolean keepAlive;
 
         @Nullable
@@ -105,15 +102,10 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
 
     /** A connection that gets no slot answers its first request with 429 and closes. */
     HttpServerConnection(
-            HttpServerConnections server,
-            RequestDecompressor decompressor,
-            HeadMemory headMemory,
-            ThreadLoad load,
-            Channel channel) {
+            HttpServerConnections server, RequestDecompressor decompressor, HeadMemory headMemory, Channel channel) {
         this.server = server;
         this.decompressor = decompressor;
         this.headMemory = headMemory;
-        this.load = load;
         connectionBytes = channel.pipeline().get(SslHandler.class) == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES;
         slot = server.getConnectionBudget().openSlot(() -> channel.pipeline().fireUserEventTriggered(EVICTION_EVENT));
         channel.closeFuture().addListener(_ -> slot.release());
@@ -222,9 +214,7 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
     }
 
     private void reportRefusal(Exchange exchange, HttpResponse refusal) {
-        if (!exchange.shed) {
-            server.getHandler().recordRefusal(exchange.createRequest(new byte[0]), refusal);
-        }
+        server.getHandler().recordRefusal(exchange.createRequest(new byte[0]), refusal);
     }
 
     private boolean tryChargeHeads() {
@@ -294,14 +284,9 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
             return HttpRefusals.TOO_MANY_CONNECTIONS;
         }
         long contentLength = HttpUtil.getContentLength(exchange.head, 0L);
-        HttpResponse refusal = isExcessRequest(context)
-                ? server.getHandler().shedRequest(exchange.head.method().name(), exchange.uri)
+        HttpResponse refusal = contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head)
+                ? screenRequest(exchange, contentLength)
                 : null;
-        exchange.shed = refusal != null;
-        if (refusal == null
-                && (contentLength > SCREENED_BODY_BYTES || HttpUtil.isTransferEncodingChunked(exchange.head))) {
-            refusal = screenRequest(exchange, contentLength);
-        }
         String encoding = exchange.head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
         if (refusal == null && encoding != null && !HttpHeaderValues.IDENTITY.contentEqualsIgnoreCase(encoding)) {
             refusal = HttpRefusals.UNSUPPORTED_ENCODING;
@@ -381,19 +366,6 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
         serveNextRequest(context);
     }
 
-    private boolean isExcessRequest(ChannelHandlerContext context) {
-        long nowMillis = getNowMillis();
-        if (load.startProbe(nowMillis)) {
-            server.scheduleProbe(
-                    context.executor(), load.getProbeIntervalMillis(), () -> load.finishProbe(getNowMillis()));
-        }
-        return load.countRequest(nowMillis);
-    }
-
-    private static long getNowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    }
-
     private void serveNextRequest(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(queuedExchanges.size() < MAX_PIPELINED_REQUEST_COUNT);
         if (inputClosed && !responding && queuedExchanges.isEmpty()) {
@@ -437,7 +409,15 @@ final class HttpServerConnection extends SimpleChannelInboundHandler<HttpObject>
                         serveNextRequest(context);
                     }
                 },
-                context.executor());
+                task -> runOnNetworkThread(context, task));
+    }
+
+    private void runOnNetworkThread(ChannelHandlerContext context, Runnable task) {
+        long queuedNanos = System.nanoTime();
+        context.executor().execute(() -> {
+            server.getHandler().recordResponseDelay(System.nanoTime() - queuedNanos);
+            task.run();
+        });
     }
 
     private CompletableFuture<HttpResponse> callHandler(Exchange exchange) {

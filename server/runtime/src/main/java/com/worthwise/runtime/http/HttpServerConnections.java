@@ -11,18 +11,12 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
-/** What the HTTP connections of one server share: the handler, the memory budgets and the load of threads. */
+/** What the HTTP connections of one server share: the handler and the memory budgets. */
 public final class HttpServerConnections {
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(10);
@@ -31,31 +25,19 @@ public final class HttpServerConnections {
     private static final int HEAD_POOL_DIVISOR = 4;
 
     private final HttpHandler handler;
-    private final @Nullable EventExecutorGroup searchThreads;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final FairPool memoryPool;
     private final FairPool headPool;
     private final ConnectionBudget connectionBudget;
-    private final Map<EventExecutor, ThreadLoad> loadsByThread = new ConcurrentHashMap<>();
     private final AtomicInteger unfinishedBodyCount = new AtomicInteger();
     private final AtomicBoolean receivedWhileDraining = new AtomicBoolean();
     private volatile boolean draining;
 
-    /** The delay of {@code searchThreads}, if there are any, counts as that of the thread that reads a request. */
-    public HttpServerConnections(HttpHandler handler, @Nullable EventExecutorGroup searchThreads) {
-        this(
-                handler,
-                searchThreads,
-                ProcessResources.getMaxConnectionCount(),
-                ProcessResources.getMaxInboundConnectionCount());
+    public HttpServerConnections(HttpHandler handler) {
+        this(handler, ProcessResources.getMaxConnectionCount(), ProcessResources.getMaxInboundConnectionCount());
     }
 
-    HttpServerConnections(
-            HttpHandler handler,
-            @Nullable EventExecutorGroup searchThreads,
-            int maxConnectionCount,
-            int unchargedConnectionCount) {
-        this.searchThreads = searchThreads;
+    HttpServerConnections(HttpHandler handler, int maxConnectionCount, int unchargedConnectionCount) {
         this.handler = handler;
         memoryPool = handler.getMemoryPool();
         headPool = new FairPool(memoryPool.getCapacity() / HEAD_POOL_DIVISOR);
@@ -80,12 +62,7 @@ public final class HttpServerConnections {
                 // After the codec, so that the bytes of an unfinished head are no activity.
                 new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                 decompressor,
-                new HttpServerConnection(
-                        this,
-                        decompressor,
-                        headMemory,
-                        loadsByThread.computeIfAbsent(pipeline.channel().eventLoop(), _ -> new ThreadLoad()),
-                        pipeline.channel()));
+                new HttpServerConnection(this, decompressor, headMemory, pipeline.channel()));
     }
 
     /**
@@ -112,15 +89,6 @@ public final class HttpServerConnections {
             channels.newCloseFuture().awaitUninterruptibly(timeout.toMillis());
         }
         channels.close().awaitUninterruptibly(timeout.toMillis());
-    }
-
-    /** Runs {@code probe} on {@code thread} after {@code delayMillis}. It is late if a search thread is late, too. */
-    void scheduleProbe(EventExecutor thread, long delayMillis, Runnable probe) {
-        if (searchThreads == null) {
-            thread.schedule(probe, delayMillis, TimeUnit.MILLISECONDS);
-        } else {
-            searchThreads.schedule(() -> thread.execute(probe), delayMillis, TimeUnit.MILLISECONDS);
-        }
     }
 
     HttpHandler getHandler() {

@@ -10,12 +10,5 @@
  * <p>For each 192 KiB of heap, one connection may wait for its first byte, and one for its first valid key. Beyond that
  * the oldest is closed. As many connections with a key are free, and further ones are charged to
  * {@code gateway.max_in_flight_bytes} ({@link ConnectionBudget}).
- *
- * <h2>An overloaded thread</h2>
- *
- * <p>The probe task of {@link ThreadLoad} also passes through a search thread. It engages when the probe has run 80 ms
- * late for 1 s, or 500 ms late below 200 requests a second, with at least 64 puts and reads in flight. Each pass over
- * the sockets then serves requests for 10 to 15 ms, and refuses further puts, batches and reads. That ends after a
- * second with under 5% of excess.
  */
 package com.worthwise.runtime.http;

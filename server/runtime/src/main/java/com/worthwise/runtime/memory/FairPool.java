@@ -1,7 +1,6 @@
 package com.worthwise.runtime.memory;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,32 +86,11 @@ public final class FairPool {
         return usedAmount;
     }
 
-    /** Returns the mean of the tenants' amounts, weighted by those amounts. It is about that of a tenant which holds most. */
-    public synchronized long getWeightedMeanAmount() {
-        return usedAmount == 0 ? 0 : Math.round(squareSum / (double) usedAmount);
-    }
-
-    public synchronized long getTenantAmount(Object tenant) {
-        Account account = accountsByTenant.get(tenant);
-        return account == null ? 0 : account.amount;
-    }
-
     /** Returns true if most of what is used belongs to tenants that hold several times as much as {@code tenant}. */
     public synchronized boolean isLightTenant(Object tenant) {
         Account account = accountsByTenant.get(tenant);
         long amount = Math.max(1, account == null ? 0 : account.amount);
         return usedAmount > 0 && LIGHT_TENANT_DIVISOR * amount <= squareSum / (double) usedAmount;
-    }
-
-    /** The same for the sums over {@code pools}, so that a flood in one of them makes the tenants of the others light. */
-    public static boolean isLightTenant(List<FairPool> pools, Object tenant) {
-        long amount = 0;
-        long heavyAmount = 0;
-        for (FairPool pool : pools) {
-            amount += pool.getTenantAmount(tenant);
-            heavyAmount += pool.getWeightedMeanAmount();
-        }
-        return LIGHT_TENANT_DIVISOR * Math.max(1, amount) <= heavyAmount;
     }
 
     private void changeAmount(Account account, long delta) {

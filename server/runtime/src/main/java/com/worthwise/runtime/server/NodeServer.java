@@ -42,7 +42,7 @@ public final class NodeServer implements AutoCloseable {
             @Nullable Supplier<SslContext> tls,
             HttpHandler handler,
             @Nullable NettyTransport transport) {
-        this.httpConnections = new HttpServerConnections(handler, transport == null ? null : threads.getSearchGroup());
+        this.httpConnections = new HttpServerConnections(handler);
         this.transport = transport;
         ChannelFuture binding = threads.createServerBootstrap()
                 .childHandler(new ChannelInitializer<>() {

@@ -47,7 +47,7 @@ final class BodyScreeningTest extends EmbeddedConnections {
             case "gzip" -> "content-encoding: gzip\r\n" + prependLength(compressText(body));
             default -> prependLength(body);
         };
-        EmbeddedChannel channel = addChannel(new HttpServerConnections(this, null, 10, 10));
+        EmbeddedChannel channel = addChannel(new HttpServerConnections(this, 10, 10));
 
         sendBytes(channel, "POST / HTTP/1.1\r\n" + request);
 

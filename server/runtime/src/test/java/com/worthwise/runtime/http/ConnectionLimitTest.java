@@ -21,7 +21,7 @@ final class ConnectionLimitTest extends EmbeddedConnections {
     private static final String REQUEST_WITHOUT_KEY = "GET / HTTP/1.1\r\n\r\n";
 
     private final HttpServerConnections server =
-            new HttpServerConnections(this, null, MAX_CONNECTION_COUNT, UNCHARGED_CONNECTION_COUNT);
+            new HttpServerConnections(this, MAX_CONNECTION_COUNT, UNCHARGED_CONNECTION_COUNT);
 
     ConnectionLimitTest() {
         super(POOL_BYTES);

@@ -47,7 +47,7 @@ final class HttpConformanceTest implements HttpHandler {
     @BeforeEach
     void addHandlers() {
         channel.freezeTime();
-        new HttpServerConnections(this, null).addServerHandlers(channel.pipeline());
+        new HttpServerConnections(this).addServerHandlers(channel.pipeline());
     }
 
     @AfterEach

@@ -31,7 +31,7 @@ final class RequestHeadMemoryTest extends EmbeddedConnections {
     private static final String SHORT_HEADERS = "a:\r\n".repeat(8000);
 
     private final List<HttpHeaders> parsedHeaders = new ArrayList<>();
-    private final HttpServerConnections server = new HttpServerConnections(this, null);
+    private final HttpServerConnections server = new HttpServerConnections(this);
 
     RequestHeadMemoryTest() {
         super(POOL_BYTES);

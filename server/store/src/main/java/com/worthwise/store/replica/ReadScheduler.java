@@ -114,14 +114,7 @@ final class ReadScheduler implements ReadAdmission {
                 throw createRefusal("the workspace holds its share of the store's memory for large responses");
             }
             replica.countRead();
-            return new AdmittedRead<>(
-                            replica,
-                            store,
-                            target,
-                            operation,
-                            (context.meter().getContention().isBystander(workspaceKey)
-                                    || slots.isLightTenant(workspaceKey)),
-                            result)
+            return new AdmittedRead<>(replica, store, target, operation, slots.isLightTenant(workspaceKey), result)
                     .start();
         } catch (RpcException e) {
             result.completeExceptionally(e);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * scheduled time. Requests are created on scheduler threads, and responses are checked on the driver's threads.
  */
 final class OpenLoopTraffic implements AutoCloseable {
-    private static final double REQUESTS_PER_SECOND_PER_THREAD = 8000;
+    private static final double REQUESTS_PER_SECOND_PER_THREAD = 3000;
     private static final long WINDOW_NANOS = Series.WINDOW_MILLIS * 1_000_000L;
     private static final long DEGRADED_SEARCH_NANOS = 200_000_000;
     private static final long DEGRADED_WRITE_NANOS = 1_000_000_000;
@@ -205,6 +205,15 @@ final class OpenLoopTraffic implements AutoCloseable {
                     workload.completeEdit(edit, outcome);
                     countEdit(edit, outcome);
                     recordWrite(window, nowNanos - scheduledNanos, describeError(outcome), gatewayFaulted.get());
+                    recordRefusal(RunRecorder.REFUSALS, window, nowNanos - scheduledNanos, describeError(outcome));
+                    if (edit.kind() == EditKind.DELETE
+                            || (edit.kind() == EditKind.PATCH && edit.page().listReaders() != null)) {
+                        recordRefusal(
+                                RunRecorder.REFUSED_REVOCATIONS,
+                                window,
+                                nowNanos - scheduledNanos,
+                                describeError(outcome));
+                    }
                     if (probeText == null || !(outcome instanceof WriteOutcome.Acked(long version))) {
                         return DONE;
                     }
@@ -238,6 +247,7 @@ final class OpenLoopTraffic implements AutoCloseable {
                         recordSearchResult(window, latencyNanos, result);
                     } else if (Futures.unwrapFailure(failure) instanceof SearchFailedException cause) {
                         recordFailedSearch(window, String.valueOf(cause.getMessage()));
+                        recordRefusal(RunRecorder.REFUSALS, window, latencyNanos, cause.getMessage());
                     } else {
                         throw new IllegalStateException(failure);
                     }
@@ -314,6 +324,7 @@ final class OpenLoopTraffic implements AutoCloseable {
             return;
         }
         recorder.addToWindow(Series.SEARCHES, window, 1);
+        recorder.recordLatency(RunRecorder.SERVED_SEARCHES, latencyNanos);
         recorder.addToCounter(RunRecorder.HITS, result.hits().size());
         if (result.freshness() != null) {
             recorder.addToWindow(
@@ -325,6 +336,12 @@ final class OpenLoopTraffic implements AutoCloseable {
         }
         if (result.partial() || latencyNanos > DEGRADED_SEARCH_NANOS) {
             recorder.addToWindow(Series.DEGRADED_SEARCHES, window, 1);
+        }
+    }
+
+    private void recordRefusal(String histogram, int window, long latencyNanos, @Nullable String error) {
+        if (window >= 0 && error != null && error.startsWith("429")) {
+            recorder.recordLatency(histogram, latencyNanos);
         }
     }
 

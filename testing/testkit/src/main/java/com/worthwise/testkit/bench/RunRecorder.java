@@ -26,6 +26,11 @@ final class RunRecorder {
     static final String ALL_SEARCHES = SEARCH_PREFIX + "all";
     static final String COLD_SEARCHES = SEARCH_PREFIX + "cold";
     static final String ACK_TO_SEARCHABLE = "ack_to_searchable";
+    static final String SERVED_SEARCHES = "served_search";
+    static final String REFUSALS = "refusal";
+    /** The deletes and patches of readers among {@link #REFUSALS}. */
+    static final String REFUSED_REVOCATIONS = "refusal_of_revocation";
+
     static final String SEND_DELAY = "generator_send_delay";
 
     // Counters of the measured interval.

@@ -1,0 +1,236 @@
+package com.worthwise.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedNode;
+import com.worthwise.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Six gateways share six nodes of two partitions each. A node works off its requests in the order of their arrival, and pauses for 50
+ * to 100 ms about once a second. The arrivals are Poisson processes, and all times are virtual.
+ */
+class AdmissionControlTest {
+    private static final int NODE_COUNT = 6;
+    private static final int PARTITION_COUNT = 2 * NODE_COUNT;
+    private static final long MILLI = 1_000_000;
+
+    /** Requests a second, at which the mix of {@link #createRequest} keeps the nodes 90% busy or paused. */
+    private static final int CAPACITY = 5000;
+
+    private static final long SEARCH_WORK_NANOS = 2 * MILLI;
+    private static final long WRITE_WORK_NANOS = 3 * MILLI / 4;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<AdmissionControl> gateways = IntStream.range(0, NODE_COUNT)
+            .mapToObj(index -> {
+                SimulatedNode node = simulation.startNode("gateway:" + (index + 1), Settings.DEFAULTS);
+                return new AdmissionControl(node.getClock(), node.getTimer());
+            })
+            .toList();
+    private final long[] busyUntilNanos = new long[NODE_COUNT];
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private long extraLatencyNanos;
+
+    private record Request(String workspaceId, int partition, RequestKind kind, long workNanos) {
+        int getNode() {
+            return partition % NODE_COUNT;
+        }
+    }
+
+    private record Outcome(Request request, long arrivalNanos, boolean served, long millis) {}
+
+    AdmissionControlTest() {
+        IntStream.range(0, NODE_COUNT).forEach(this::schedulePause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void refusesNothingBelowTheCapacityAlthoughEveryRequestBecomesSlower(int extraMillis) {
+        startLoad(CAPACITY * 9 / 10, 40, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        extraLatencyNanos = extraMillis * MILLI;
+        simulation.runFor(Duration.ofSeconds(35));
+
+        assertThat(outcomes).hasSizeGreaterThan(CAPACITY * 35).allMatch(Outcome::served);
+        assertThat(computePercentile(select(25, 40, RequestKind.READ), 99)).isLessThan(200 + extraMillis);
+    }
+
+    @Test
+    void threeTimesTheCapacityIsServedAtTheCapacityAndRefusedQuickly() {
+        startLoad(3 * CAPACITY, 40, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(40));
+        startLoad(CAPACITY * 8 / 10, 10, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        List<Outcome> overload = select(15, 40, _ -> true);
+        assertThat(countServed(select(15, 40, RequestKind.READ)) / 25).isGreaterThan(CAPACITY / 5 * 8 / 10);
+        assertThat(countServed(overload) / 25).isGreaterThan(CAPACITY * 9 / 10);
+        assertThat(select(0, 50, RequestKind.DELETE)).allMatch(Outcome::served);
+        // The hottest node is always busy, so a pause adds its whole length to that node's queue.
+        assertThat(computePercentile(select(15, 40, RequestKind.READ), 95)).isLessThan(200);
+        assertThat(computePercentile(select(15, 40, RequestKind.READ), 99)).isLessThan(400);
+        assertThat(overload.stream()
+                        .filter(outcome -> !outcome.served() && outcome.millis() >= 100)
+                        .count())
+                .isLessThan(overload.size() / 200);
+        assertThat(select(44, 50, _ -> true)).allMatch(Outcome::served);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"READ", "PUT", "UPDATE"})
+    void floodAtAHotNodeGetsNoOtherWorkspaceRefusedAlthoughAnotherNodeIsSilent(RequestKind kind) {
+        startLoad(CAPACITY / 2, 40, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(15));
+        startLoad(2000, 25, _ -> new Request("flood", 0, kind, 5 * MILLI));
+        simulation.runFor(Duration.ofSeconds(5));
+        busyUntilNanos[1] = simulation.getNowNanos() + 60_000 * MILLI;
+        simulation.runFor(Duration.ofSeconds(22));
+
+        Predicate<Request> isOther = request -> !request.workspaceId().equals("flood") && request.getNode() != 1;
+        Predicate<Request> isNeighbor = isOther.and(request -> request.getNode() == 0 && isSearch(request));
+        assertThat(select(0, 40, isOther)).allMatch(Outcome::served);
+        assertThat(computePercentile(select(20, 40, isNeighbor), 99))
+                .isLessThan(2 * computePercentile(select(0, 15, isNeighbor), 99));
+        assertThat(countServed(select(20, 40, isOther.negate())) / 20).isGreaterThan(50);
+    }
+
+    @Test
+    void nodeThatManyWorkspacesOverloadThrottlesNoOtherPartition() {
+        startLoad(CAPACITY / 2, 30, this::createRequest);
+        startLoad(CAPACITY, 30, index -> createRequest("hot-" + index % 5000, 0));
+        simulation.runFor(Duration.ofSeconds(35));
+
+        List<Outcome> elsewhere = select(0, 30, request -> request.getNode() != 0);
+        assertThat(elsewhere).allMatch(Outcome::served);
+        assertThat(computePercentile(elsewhere, 99)).isLessThan(200);
+        List<Outcome> hot = select(15, 30, request -> request.getNode() == 0);
+        assertThat(countServed(hot) / 15).isGreaterThan(CAPACITY / NODE_COUNT * 9 / 10);
+        assertThat(computePercentile(hot, 99)).isLessThan(500);
+    }
+
+    @Test
+    void pauseOfTwoSecondsRefusesNothing() {
+        startLoad(CAPACITY / 2, 30, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        // A new leader starts without the work of the old one, whose requests are sent again.
+        extraLatencyNanos = 2000 * MILLI;
+        for (int step = 0; step < 20; step++) {
+            simulation.runFor(Duration.ofMillis(100));
+            extraLatencyNanos -= 100 * MILLI;
+        }
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(outcomes).allMatch(Outcome::served);
+        assertThat(computePercentile(select(13, 16, _ -> true), 99)).isLessThan(200);
+    }
+
+    /** One workspace has 8% of the requests, and the others follow a power law. */
+    private Request createRequest(int index) {
+        int workspace = index % 12 == 0 ? 0 : 1 + (int) (50_000 * Math.pow(random.nextDouble(), 2));
+        return createRequest("workspace-" + workspace, workspace == 0 ? 0 : 1 + workspace % (PARTITION_COUNT - 1));
+    }
+
+    private Request createRequest(String workspaceId, int partition) {
+        int percentile = random.nextInt(100);
+        return percentile < 20
+                ? new Request(workspaceId, partition, RequestKind.READ, drawNanos(SEARCH_WORK_NANOS))
+                : new Request(
+                        workspaceId,
+                        partition,
+                        percentile < 26 ? RequestKind.DELETE : RequestKind.PUT,
+                        drawNanos(percentile < 26 ? WRITE_WORK_NANOS / 4 : WRITE_WORK_NANOS));
+    }
+
+    private static boolean isSearch(Request request) {
+        return request.kind() == RequestKind.READ;
+    }
+
+    private long drawNanos(long meanNanos) {
+        return (long) (random.nextExponential() * (double) meanNanos);
+    }
+
+    private void schedulePause(int node) {
+        simulation.schedule(Duration.ofMillis(random.nextInt(500, 1500)), () -> {
+            busyUntilNanos[node] =
+                    Math.max(busyUntilNanos[node], simulation.getNowNanos()) + random.nextInt(50, 100) * MILLI;
+            schedulePause(node);
+        });
+    }
+
+    private void startLoad(int rate, int seconds, IntFunction<Request> createRequest) {
+        scheduleArrival(0, rate, simulation.getNowNanos() + seconds * 1000 * MILLI, createRequest);
+    }
+
+    private void scheduleArrival(int index, int rate, long endNanos, IntFunction<Request> createRequest) {
+        simulation.schedule(Duration.ofNanos(drawNanos(1000 * MILLI / rate)), () -> {
+            if (simulation.getNowNanos() < endNanos) {
+                sendRequest(gateways.get(random.nextInt(NODE_COUNT)), createRequest.apply(index));
+                scheduleArrival(index + 1, rate, endNanos, createRequest);
+            }
+        });
+    }
+
+    private void sendRequest(AdmissionControl gateway, Request request) {
+        long arrivalNanos = simulation.getNowNanos();
+        Ticket ticket = gateway.admitRequest(request.workspaceId(), request.kind(), request.partition(), 0);
+        CompletableFuture<?> admission = ticket.getAdmission();
+        (admission == null ? CompletableFuture.completedFuture(request) : admission).whenComplete((_, refusal) -> {
+            if (refusal != null) {
+                recordOutcome(request, arrivalNanos, false);
+                return;
+            }
+            long nowNanos = simulation.getNowNanos();
+            int node = request.getNode();
+            busyUntilNanos[node] = Math.max(busyUntilNanos[node], nowNanos) + request.workNanos();
+            long idleNanos = extraLatencyNanos + (isSearch(request) ? 2 * MILLI : random.nextLong(10, 50) * MILLI);
+            simulation.schedule(Duration.ofNanos(busyUntilNanos[node] - nowNanos + idleNanos), () -> {
+                recordOutcome(request, arrivalNanos, true);
+                gateway.finishRequest(ticket, 0, isSearch(request));
+            });
+        });
+    }
+
+    private void recordOutcome(Request request, long arrivalNanos, boolean served) {
+        outcomes.add(new Outcome(request, arrivalNanos, served, (simulation.getNowNanos() - arrivalNanos) / MILLI));
+    }
+
+    private List<Outcome> select(int startSecond, int endSecond, RequestKind kind) {
+        return select(startSecond, endSecond, request -> request.kind() == kind);
+    }
+
+    private List<Outcome> select(int startSecond, int endSecond, Predicate<Request> filter) {
+        return outcomes.stream()
+                .filter(outcome -> outcome.arrivalNanos() >= startSecond * 1000 * MILLI
+                        && outcome.arrivalNanos() < endSecond * 1000 * MILLI
+                        && filter.test(outcome.request()))
+                .toList();
+    }
+
+    private static long countServed(List<Outcome> selected) {
+        return selected.stream().filter(Outcome::served).count();
+    }
+
+    /** Returns the latency of the requests that were served. */
+    private static long computePercentile(List<Outcome> selected, int percent) {
+        long[] millis = selected.stream()
+                .filter(Outcome::served)
+                .mapToLong(Outcome::millis)
+                .sorted()
+                .toArray();
+        return millis.length == 0 ? 0 : millis[millis.length * percent / 100];
+    }
+}
