@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +51,12 @@ final class LeaderWarmUp {
 
     private final Executor executor;
 
-    /** Stays true after the last round. It guards {@link #finishedChangeCount}. */
+    /** Stays true after the last round. It guards {@link #classesPreloaded}. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
     private final Clock clock;
-    private int finishedChangeCount;
+    private final AtomicInteger finishedChangeCount = new AtomicInteger();
+    private boolean classesPreloaded;
     private long windowIndex;
     private int windowChangeCount;
     private int previousWindowChangeCount;
@@ -64,6 +66,13 @@ final class LeaderWarmUp {
         this.executor = executor;
     }
 
+    /** Counts the changes of a partition that this node leads. They run the same code, and so replace as many of the warm-up. */
+    void recordLedChanges(int changeCount) {
+        if (finishedChangeCount.get() < CHANGE_COUNT) {
+            finishedChangeCount.addAndGet(changeCount);
+        }
+    }
+
     void offerChanges(PartitionState state, WriteOutcomes outcomes) {
         List<RowChange> changes = outcomes.getChangesList();
         if (changes.isEmpty() || claimed.get() || !recordLoad(changes.size()) || claimed.getAndSet(true)) {
@@ -71,7 +80,8 @@ final class LeaderWarmUp {
         }
         List<RowChange> roundChanges = changes.subList(0, Math.min(changes.size(), CHANGES_PER_ROUND));
         executor.execute(() -> {
-            if (finishedChangeCount == 0) {
+            if (!classesPreloaded) {
+                classesPreloaded = true;
                 PRELOADED_JAR_CLASSES.forEach(ClassPreloader::preloadJar);
             }
             try {
@@ -80,8 +90,7 @@ final class LeaderWarmUp {
                 // The replica may have closed, split or begun a state copy.
                 LOGGER.debug("a warm-up round failed", e);
             }
-            finishedChangeCount += roundChanges.size();
-            claimed.set(finishedChangeCount >= CHANGE_COUNT);
+            claimed.set(finishedChangeCount.addAndGet(roundChanges.size()) >= CHANGE_COUNT);
         });
     }
 

@@ -519,6 +519,7 @@ final class PartitionReplica implements StateMachine {
             LeaderWriter current = writer;
             if (current != null) {
                 Changes.decodeChanges(outcomes, current::recordWrites);
+                context.getLeaderWarmUp().recordLedChanges(outcomes.getChangesCount());
             } else {
                 context.getLeaderWarmUp().offerChanges(state, outcomes);
             }
