@@ -14,6 +14,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Edits as deltas](text-deltas.md)
 - [Rounds of writes](write-rounds.md)
 - [The cost of a write](write-cost.md)
+- [Late followers read the write-ahead log](wal-history.md)
 - [Ordered and resent writes](resent-writes.md)
 - [Chunk boundaries](chunker.md)
 - [Format versions and upgrades](format-versions.md)

@@ -450,3 +450,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `TimeSlicesTest` | It expects the [new slices](thread-scheduling.md) of five kinds of threads, instead of 0.5 ms for a worker and the default for a background thread | Outdated. As strict; second reader: pending |
 | `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` | It sends the [new condition](bugs/client-resend-undoes-an-overwriting-restore.md), for three methods, and passes. Its former body is `sinksRedelivery*`, which is still expected to fail | Stricter; second reader: pending |
 | `WritePipelineTest` | Its comparison skips a put with `STORE_LAGGING` while [late work](erasure-cost.md) is reported, which only the new test does | As strict; second reader: pending |
+| `TextDeltaTest.warmUpRunsOneRound*`, `TestReplica` | They pass an entry's outcomes instead of decoded changes, as the listener now does | The assertions are the same. Second reader: pending |
