@@ -1,5 +1,6 @@
 package com.worthwise.node;
 
+import com.worthwise.runtime.BackgroundBudget;
 import com.worthwise.runtime.ProcessEnvironment;
 import com.worthwise.runtime.ProcessResources;
 import com.worthwise.runtime.RuntimeSettings;
@@ -28,6 +29,12 @@ final class ProcessMetrics {
         Gauge.builder("worthwise.tls.certificate.expiry", expirySeconds)
                 .description("Unix time at which the loaded certificate or one of its issuers expires; NaN without TLS")
                 .baseUnit("seconds")
+                .register(registry);
+        FunctionCounter.builder(
+                        "worthwise.background.refused.puts",
+                        environment.getBackgroundBudget(),
+                        BackgroundBudget::getRefusedPutCount)
+                .description("Puts that were refused because the node's load made its erasure or backup late")
                 .register(registry);
         new JvmMemoryMetrics().bindTo(registry);
         FunctionCounter.builder("process.cpu", environment, _ -> readCpuSeconds())

@@ -1,6 +1,7 @@
 package com.worthwise.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The bytes per second that all background I/O of a node shares. Thread-safe. The rate falls while requests are delayed, and
@@ -40,6 +41,7 @@ public final class BackgroundBudget {
 
     private final Clock clock;
     private final SlowReadCounter slowReads = new SlowReadCounter(MAX_READ_DELAY_MILLIS);
+    private final AtomicLong starvedPutCount = new AtomicLong();
     private long windowStartMillis;
     private long lastLimitedMillis;
     private long minQueueingMillis = -1;
@@ -88,9 +90,18 @@ public final class BackgroundBudget {
         }
     }
 
-    /** Returns true while work is late because of the node's own load, which the node's partitions then reduce. */
+    /** Returns true while work is late because of the node's own load. */
     public boolean isStarved() {
         return clock.getMonotonicMillis() < starvationEndMillis;
+    }
+
+    /** Returns true for every second put of the node's partitions while {@link #isStarved}. */
+    public boolean refusesPut() {
+        return isStarved() && starvedPutCount.getAndIncrement() % 2 == 0;
+    }
+
+    public long getRefusedPutCount() {
+        return Math.ceilDiv(starvedPutCount.get(), 2);
     }
 
     /** Returns a throttle for {@link #reserveCopy}. Sending and receiving each have one. */

@@ -41,6 +41,8 @@
  *
  * <p>Of what copies leave, a scrub gets 1 to 4 MiB/s, and a verification at least 2 MiB/s for each replica that it is
  * comparing. The upload of a backup's base gets between a quarter and all of {@code backup.max_bytes_per_second}.
+ * Increments do not wait for the budget. If one of them or an erasure is late, and the node's own load saturates it, the
+ * partitions that it leads refuse every second put.
  *
  * <h2>System calls</h2>
  *

@@ -45,8 +45,6 @@ final class BacklogAdmission {
     /** At least the version of the latest bulk put. */
     private long lastBulkVersion;
 
-    private long starvedPutCount;
-
     BacklogAdmission(
             WriteLimits limits, BackgroundBudget backgroundBudget, PartitionState state, BacklogTracker tracker) {
         this.limits = limits;
@@ -77,11 +75,6 @@ final class BacklogAdmission {
     boolean isNearBound() {
         long chunkCount = tracker.getChunkCount();
         return computeWorkspaceLimit(chunkCount) - chunkCount <= EXACT_HEADROOM_CHUNK_COUNT;
-    }
-
-    /** While the node's load makes its erasure or backup late, every second put is refused. */
-    private boolean yieldsToBackgroundWork() {
-        return backgroundBudget.isStarved() && starvedPutCount++ % 2 == 0;
     }
 
     private long computeWorkspaceLimit(long partitionChunkCount) {
@@ -121,7 +114,7 @@ final class BacklogAdmission {
         @Nullable
         Outcome admitOperation(WriteOperation operation, Decision decision, boolean deferrable) {
             tracker.getReplicaLags().recordOfferedWrite(nowMillis);
-            if (operation.hasPut() && (yieldsToBackgroundWork() || !fitsCongestionWindows(operation))) {
+            if (operation.hasPut() && (backgroundBudget.refusesPut() || !fitsCongestionWindows(operation))) {
                 return Outcome.STORE_LAGGING;
             }
             long operationBytes = BulkWindow.estimatePacedBytes(operation, decision);
