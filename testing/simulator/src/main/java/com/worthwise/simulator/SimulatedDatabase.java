@@ -24,7 +24,7 @@ final class SimulatedDatabase implements Database {
     private final DatabaseContents contents;
     private final Runnable flushHook;
     private final RandomGenerator random;
-    private final Set<CompletableFuture<Boolean>> snapshotClosures = new LinkedHashSet<>();
+    private final Set<View> openSnapshots = new LinkedHashSet<>();
     private Rows rows;
     private boolean dirty;
     private boolean closed;
@@ -105,7 +105,7 @@ final class SimulatedDatabase implements Database {
         checkOpen();
         View view = new View(rows);
         if (contents.erasureWaitsForSnapshots) {
-            snapshotClosures.add(view.closure);
+            openSnapshots.add(view);
         }
         return view;
     }
@@ -127,7 +127,8 @@ final class SimulatedDatabase implements Database {
         try {
             verifyChecksums();
             flush();
-            return CompletableFuture.allOf(snapshotClosures.toArray(CompletableFuture<?>[]::new));
+            return CompletableFuture.allOf(
+                    openSnapshots.stream().map(view -> view.closure).toArray(CompletableFuture<?>[]::new));
         } catch (DiskException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -209,7 +210,7 @@ final class SimulatedDatabase implements Database {
 
         @Override
         public void close() {
-            snapshotClosures.remove(closure);
+            openSnapshots.remove(this);
             closure.complete(true);
         }
     }
