@@ -120,6 +120,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The vector write buffer and its journal](vector-write-buffer.md)
 - [CPU of the vector write path](vector-write-cpu.md)
 - [Reduced scans for hybrid searches, and cheaper filters](reduced-scans.md)
+- [Hybrid searches that keywords guide, and other costs of the vector store](guided-vector-search.md)
 - [One busy workspace, and a node with 15 million chunks](one-busy-workspace.md)
 - [Serving a large workspace with default settings](large-workspace-serving.md)
 - [Rehearsing the large workspace, and indexes for selective keyword filters](large-workspace-rehearsal.md)

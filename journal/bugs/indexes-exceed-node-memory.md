@@ -43,7 +43,7 @@ was 2,365 MiB. It was stopped during the measurement of recall, so it has no lat
 
 **Cost.** A node that would have been killed searches without some planes, or scans a shard from disk, and logs that. The CPU cost of malloc without huge pages was not measured.
 
-## Open: the command still misses its latency limits
+## A split cut over to a part without an index
 
 No node was killed in four runs with the governor's fix, three of them on an otherwise idle machine of 32 cores. In those three, the search p99 was 1.7 to 2.1 s, and nearly every search got 429 or was `partial`.
 
@@ -55,4 +55,24 @@ Two changes preceded that run, and neither was measured alone:
 - A scan gets 2 threads while its index loads, instead of 3/8 of the cores. Loads beside scans advanced by about 6,000 chunks/s on a node before, and by 11,000 to 25,000 after.
 - A load encodes the vectors of a concurrent import in parallel. In an earlier run the source's first load had started again after 4.8 million chunks, probably because its queue overflowed.
 
-Not tried: letting one of the source's replicas give its memory to the targets, or placing one replica of each part on a node with free memory.
+**Fix** (`IndexHandover`, for workspaces of at least five times `vector.cache_threshold`).
+
+- If a target on its node lacks the memory, a replica of the source releases its index, provided that a peer keeps one. The first replica to load it keeps it, or of several the one with the lowest ID.
+  A first version always chose the lowest ID, and released nothing while that replica was still loading after a restart.
+- A target delays the cut-over while such a release is due, so each part has a replica with an index.
+- A replica without the index refuses searches while a peer has it, and the gateway asks that peer.
+
+**Tests.** `IndexHandoverTest`.
+
+**On real processes, at an eighth of the size.** The command above was not run again. Three nodes of 1,700 MiB had 774,000 chunks, 200 edits/s, `vector.index_cache_size=205MiB`, `vector.cache_threshold=30000` and
+`shard.max_chunks=520000`. There was one run of each build, on an overloaded machine:
+
+| | Before | After |
+|---|---|---|
+| Scans from the disk after the cut-over | 830 | 0 |
+| Errors | 803 | 182 |
+| Searches that failed or were slow in 100 s | 1,744 | 1,625 |
+
+The cold start caused most of the last row, so **these runs do not show that the latency limits are met**. With the fix, no search failed or was slow later than 6 s after the cut-over.
+
+**Cost.** One replica serves all searches of the source while the targets load. The peers' polls need cluster version 5, so an upgraded cluster has the fix after `upgrade finalize`.
