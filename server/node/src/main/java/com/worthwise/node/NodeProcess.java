@@ -71,9 +71,11 @@ public final class NodeProcess {
         LocalDisk disk = new LocalDisk(
                 options.dataDirectory(),
                 memoryPlan.getBytes(OffHeapBudget.STORAGE_ENGINE),
+                memoryPlan.computeLendableBytes(memoryPlan.getBytes(OffHeapBudget.VECTOR_CODES)),
                 memoryPlan.settings().get(RuntimeSettings.COMPRESS_ALL_ROWS));
         ProcessEnvironment environment =
                 new ProcessEnvironment(options.advertiseAddress(), memoryPlan, disk, nodeSecret);
+        environment.getMemoryGovernor().setBorrower(disk.getMemoryBorrower());
         environment.getMemoryGovernor().start();
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(options.name())

@@ -16,16 +16,18 @@
  * <p>All databases of a node share the engine's part of {@code storage.memory}:
  *
  * <ul>
- *   <li>24 MiB and a third, but at most 75%, is RocksDB's cache of data, index and filter blocks. Its memtables take up to
- *       60% of that.
+ *   <li>24 MiB and 27%, but at most 75%, is RocksDB's cache of blocks. Its memtables take up to 60 to 75% of that.
  *   <li>5% is the write-back buffers, and 1.25% the last values of blob files.
- *   <li>Of the rest, 56% is the row cache, and 4% the chunk cache of the text store. 40% holds the text store's blob
- *       references, which a replica loads when it opens, while there is room.
+ *   <li>Of the rest, up to 40% holds the text store's blob references, which a replica loads when it opens, while there is
+ *       room. 4% is the chunk cache of the text store, and the remainder the row cache.
  * </ul>
  *
+ * <p>A full row cache also borrows 40% of what the vector indexes leave to the cache of segments beyond 64 MiB. The
+ * {@code MemoryGovernor} takes that back for an index, or near the memory limit.
+ *
  * <p>At 80% of their budget, the largest write-back buffer is drained and the largest memtables are flushed
- * ({@link BufferBudget}). At 100%, writers wait. {@code worthwise_storage_memory_bytes} is the size of RocksDB's cache
- * and of its pinned part, and {@code worthwise_storage_stalls_seconds} measures the waits for flushes.
+ * ({@link BufferBudget}). At 100%, writers wait. {@code worthwise_storage_memory_bytes} is the size of RocksDB's cache,
+ * of its pinned part and of the borrowed memory, and {@code worthwise_storage_stalls_seconds} measures the waits for flushes.
  *
  * <h2>Erasure</h2>
  *

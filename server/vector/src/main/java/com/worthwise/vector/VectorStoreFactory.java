@@ -149,7 +149,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.getBackgroundExecutor(),
                 environment.createWorkerPool(0),
                 codec,
-                () -> Math.max(minCodeCacheBytes, cache.computeExtentCacheBytes(governor.getWithheldBytes())),
+                () -> Math.max(minCodeCacheBytes, cache.computeExtentCacheBytes(governor.getUnavailableCacheBytes())),
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a process below its memory limit. It covers what a {@link MemoryPlan} cannot predict, such as the fragmentation of malloc and the
- * fixed cost of each replica. It first withholds the caches' part of {@link OffHeapBudget#VECTOR_CODES}, and then evicts {@link Indexes}. Thread-safe.
+ * fixed cost of each replica. It first withholds the caches' part of {@link OffHeapBudget#VECTOR_CODES}, and then evicts {@link Indexes}.
+ * It also lends some of that part to the row cache, where a byte saves more reads. Thread-safe.
  */
 public final class MemoryGovernor {
     private static final long CHECK_INTERVAL_NANOS = 200_000_000;
@@ -32,6 +33,7 @@ public final class MemoryGovernor {
     /** An evicted index is freed in the background. For this many checks, only further growth evicts another. */
     private static final int CHECKS_PER_EVICTION = 20;
 
+    private final MemoryPlan plan;
     private final long maxResidentBytes;
     private final long stepBytes;
     private final long maxWithheldBytes;
@@ -39,7 +41,9 @@ public final class MemoryGovernor {
     private final long evictionStepBytes;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable Indexes indexes;
+    private volatile @Nullable Borrower borrower;
     private volatile long withheldBytes;
+    private volatile long lentBytes;
     private volatile long admittedIndexBytes = Long.MAX_VALUE;
     private int remainingDelayCheckCount;
     private long minResidentBytesSinceEviction;
@@ -58,8 +62,18 @@ public final class MemoryGovernor {
         void evictIndexes(long maxNativeBytes);
     }
 
+    /** A cache that can grow beyond its own budget. */
+    public interface Borrower {
+        /** Returns the memory that it uses beyond that. */
+        long getBorrowedBytes();
+
+        /** Frees what it has borrowed beyond {@code maxBytes}, and later borrows up to that. */
+        void limitBorrowedBytes(long maxBytes);
+    }
+
     /** It withholds nothing before {@link #start}. */
     public MemoryGovernor(MemoryPlan plan) {
+        this.plan = plan;
         long totalBytes = plan.totalBytes();
         maxResidentBytes = (long) ((1 - RESERVED_SHARE) * totalBytes);
         stepBytes = (long) (STEP_SHARE * totalBytes);
@@ -90,12 +104,21 @@ public final class MemoryGovernor {
         return withheldBytes;
     }
 
+    /** Returns the part of {@link OffHeapBudget#VECTOR_CODES} that its caches must not use, because it is withheld or lent. */
+    public long getUnavailableCacheBytes() {
+        return withheldBytes + lentBytes;
+    }
+
+    public void setBorrower(Borrower cache) {
+        borrower = cache;
+    }
+
     /** Returns the size of all {@link Indexes} up to which another may load. Loaded ones may grow beyond it. */
     public long getAdmittedIndexBytes() {
         return admittedIndexBytes;
     }
 
-    /** {@code listener} runs after each increase of {@link #getWithheldBytes} or eviction, and must free what exceeds its budget. */
+    /** {@code listener} runs after each increase of {@link #getUnavailableCacheBytes} or eviction, and must free what exceeds its budget. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -109,6 +132,9 @@ public final class MemoryGovernor {
         long residentBytes = readResidentBytes.getAsLong();
         Indexes current = indexes;
         long cacheBytes = current == null ? maxWithheldBytes : current.getSpareCodeBytes();
+        if (updateLoan(cacheBytes)) {
+            listeners.forEach(Runnable::run);
+        }
         remainingDelayCheckCount = Math.max(0, remainingDelayCheckCount - 1);
         minResidentBytesSinceEviction = Math.min(minResidentBytesSinceEviction, residentBytes);
         if (residentBytes < maxResidentBytes - 2 * stepBytes) {
@@ -118,6 +144,7 @@ public final class MemoryGovernor {
             long excessBytes = readResidentBytes.getAsLong() - (maxResidentBytes - stepBytes);
             if (excessBytes > 0) {
                 withheldBytes = Math.min(cacheBytes, withheldBytes + Math.max(stepBytes, excessBytes));
+                updateLoan(cacheBytes);
                 listeners.forEach(Runnable::run);
                 trimHeap.run();
             }
@@ -132,6 +159,7 @@ public final class MemoryGovernor {
             // evicted.
             long fittingBytes = current.getUsedNativeBytes()
                     + current.getDisplaceableBytes()
+                    + lentBytes
                     + evictionResidentBytes
                     - 2 * evictionStepBytes
                     - residentBytes;
@@ -140,6 +168,17 @@ public final class MemoryGovernor {
             }
         }
         return residentBytes;
+    }
+
+    /** Returns true if the borrower has grown. */
+    private boolean updateLoan(long cacheBytes) {
+        Borrower current = borrower;
+        long previousBytes = lentBytes;
+        if (current != null) {
+            current.limitBorrowedBytes(plan.computeLendableBytes(cacheBytes - withheldBytes));
+            lentBytes = current.getBorrowedBytes();
+        }
+        return lentBytes > previousBytes;
     }
 
     private void evictExcess(long residentBytes) {

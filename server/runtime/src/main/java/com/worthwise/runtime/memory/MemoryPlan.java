@@ -44,6 +44,11 @@ public record MemoryPlan(
 
     /** The share of the page cache that the indexes of large workspaces may take on a node with other roles. */
     private static final double INDEX_PAGE_CACHE_SHARE = 0.5;
+    /** Of the cache of segments beyond {@link #UNLENT_CODE_BYTES}. The rows that requests read are a tenth of the segments' size. */
+    private static final double LENT_CODE_SHARE = 0.4;
+
+    private static final long UNLENT_CODE_BYTES = 64 * MIB;
+
     /** A small node gives the heap a larger share, up to this size. */
     private static final long PREFERRED_HEAP_BYTES = 512 * MIB;
 
@@ -190,6 +195,11 @@ public record MemoryPlan(
                 settings.get(RuntimeSettings.STORAGE_MEMORY) > 0 ? 0 : Math.max(0, getFreeBytes() - getOffHeapBytes());
         return getBytes(OffHeapBudget.VECTOR_CODES)
                 + (long) ((vectorOnly ? 1 : INDEX_PAGE_CACHE_SHARE) * pageCacheBytes);
+    }
+
+    /** Returns what the row cache may borrow if the indexes leave {@code spareCodeBytes} of {@link OffHeapBudget#VECTOR_CODES}. */
+    public long computeLendableBytes(long spareCodeBytes) {
+        return vectorOnly ? 0 : (long) (LENT_CODE_SHARE * Math.max(0, spareCodeBytes - UNLENT_CODE_BYTES));
     }
 
     /** Returns the number of log and store replicas whose fixed overhead fits the node. A node of 1 GiB has held 345 under overload. */

@@ -15,6 +15,7 @@ class MemoryGovernorTest {
     private long cacheBytes = plannedCacheBytes;
     private long otherBytes = 1450 * MIB - plannedCacheBytes;
     private long indexBytes;
+    private long borrowedBytes;
     private long freeResidentBytes;
     private int trimCount;
 
@@ -76,9 +77,50 @@ class MemoryGovernorTest {
         assertThat(indexBytes).isEqualTo(remainingBytes);
     }
 
+    @Test
+    void lendsSpareCacheAndTakesItBackForAnIndexOrUnplannedMemory() {
+        setIndexes();
+        governor.addListener(() -> cacheBytes = plannedCacheBytes - indexBytes - governor.getUnavailableCacheBytes());
+        governor.setBorrower(new MemoryGovernor.Borrower() {
+            @Override
+            public long getBorrowedBytes() {
+                return borrowedBytes;
+            }
+
+            @Override
+            public void limitBorrowedBytes(long maxBytes) {
+                borrowedBytes = maxBytes;
+            }
+        });
+        runChecks(1);
+        long initialBytes = borrowedBytes;
+        assertThat(initialBytes).isBetween(plannedCacheBytes / 4, plannedCacheBytes / 2);
+        assertThat(cacheBytes + borrowedBytes).isEqualTo(plannedCacheBytes);
+
+        otherBytes += 200 * MIB;
+        runChecks(1);
+        assertThat(borrowedBytes).isLessThan(initialBytes);
+        assertThat(getResidentBytes()).isLessThan(1580 * MIB);
+
+        otherBytes -= 200 * MIB;
+        runChecks(1000);
+        assertThat(borrowedBytes).isEqualTo(initialBytes);
+        assertThat(governor.getWithheldBytes()).isZero();
+
+        cacheBytes = 0;
+        indexBytes = plannedCacheBytes - 50 * MIB;
+        runChecks(1);
+        assertThat(borrowedBytes).isZero();
+        assertThat(governor.getUnavailableCacheBytes()).isZero();
+    }
+
     private void fillWithIndexes() {
         cacheBytes = 0;
         indexBytes = plannedCacheBytes;
+        setIndexes();
+    }
+
+    private void setIndexes() {
         governor.setIndexes(new MemoryGovernor.Indexes() {
             @Override
             public long getUsedNativeBytes() {
@@ -103,7 +145,7 @@ class MemoryGovernorTest {
     }
 
     private long getResidentBytes() {
-        return indexBytes + cacheBytes + otherBytes + freeResidentBytes;
+        return indexBytes + cacheBytes + borrowedBytes + otherBytes + freeResidentBytes;
     }
 
     private void runChecks(int checkCount) {

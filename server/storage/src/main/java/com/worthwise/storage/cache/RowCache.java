@@ -1,5 +1,6 @@
 package com.worthwise.storage.cache;
 
+import com.worthwise.runtime.memory.MemoryGovernor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -9,23 +10,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cache of rows outside the Java heap, for all databases of a node. Thread-safe. A namespace separates the tables.
  * It divides the rows among {@link RowCacheShard}s by their hash, and the garbage collector never copies a row. The
- * memory is allocated on demand and lives as long as the process.
+ * memory is allocated on demand, and only borrowed memory is ever released.
  */
-final class RowCache implements TableCache {
+final class RowCache implements TableCache, MemoryGovernor.Borrower {
     /** Stands for a row that is known not to exist. An empty value is another array. */
     static final byte[] ABSENT = new byte[0];
 
     private static final int PREFERRED_SHARD_COUNT = 16;
-    private static final long MIN_SHARD_BYTES = 4 << 20;
+    private static final long MIN_SHARD_BYTES = 16 << 20;
     private static final long NAMESPACE_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final RowCacheShard[] shards;
+    private final long ownBytes;
 
     @SuppressWarnings("unused") // Written only, see prefetchRows.
     private int prefetchSink;
 
-    /** {@code capacityBytes} includes the index, which has a slot for each {@code minMeanRecordBytes}. */
-    RowCache(long capacityBytes, int minMeanRecordBytes, IntFunction<ByteBuffer> slabAllocator) {
+    /** {@code ownBytes} includes the index, which has a slot for each {@code minMeanRecordBytes}. */
+    RowCache(long ownBytes, long maxBorrowedBytes, int minMeanRecordBytes, IntFunction<ByteBuffer> slabAllocator) {
+        this.ownBytes = ownBytes;
+        long capacityBytes = ownBytes + maxBorrowedBytes;
         long shardCount = Math.max(
                 Math.clamp(capacityBytes / MIN_SHARD_BYTES, 1, PREFERRED_SHARD_COUNT),
                 Math.ceilDiv(capacityBytes, RowCacheShard.MAX_BYTES));
@@ -36,6 +40,7 @@ final class RowCache implements TableCache {
                         (int) (capacityBytes / shardCount),
                         minMeanRecordBytes,
                         sizeBytes -> slabAllocator.apply(sizeBytes).order(ByteOrder.nativeOrder())));
+        limitBorrowedBytes(0);
     }
 
     @SuppressWarnings("ReferenceEquality") // ABSENT is a sentinel.
@@ -100,6 +105,19 @@ final class RowCache implements TableCache {
         // A store that practically never runs, but keeps the compiler from removing the loads.
         if (sum == Long.MIN_VALUE) {
             prefetchSink++;
+        }
+    }
+
+    @Override
+    public long getBorrowedBytes() {
+        return Math.max(
+                0, Arrays.stream(shards).mapToLong(RowCacheShard::getUsedBytes).sum() - ownBytes);
+    }
+
+    @Override
+    public void limitBorrowedBytes(long maxBytes) {
+        for (RowCacheShard shard : shards) {
+            shard.limitUsedBytes((ownBytes + maxBytes) / shards.length);
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of a {@link RowCache}. Thread-safe. It appends records to one of 16 slabs, and finds them through a set-associative
+ * A part of a {@link RowCache}. Thread-safe. It appends records to one of up to 16 slabs, and finds them through a set-associative
  * index, so a hit touches two memory locations. A record holds the two hashes of a {@link RowKey} in place of the key.
  *
  * <p>It evicts by the CLOCK algorithm. A hit increments a record's use count. When no slab has room, the next one
@@ -60,6 +60,11 @@ final class RowCacheShard {
     private final int slabBytes;
     private final int setCount;
     private volatile ByteBuffer slots = ByteBuffer.allocate(0);
+    private volatile int maxSlabCount = SLAB_COUNT;
+
+    /** The later slabs are empty, and take no memory. */
+    private volatile int usedSlabCount = 1;
+
     private int appendSlabIndex;
 
     private int evictionSlabIndex;
@@ -71,7 +76,7 @@ final class RowCacheShard {
         this.slabAllocator = slabAllocator;
         int slotCount = capacityBytes / (minMeanRecordBytes + Integer.BYTES);
         setCount = 1 + slotCount * Integer.BYTES / SET_BYTES;
-        slabBytes = slotCount * minMeanRecordBytes / SLAB_COUNT;
+        slabBytes = (Math.max(0, capacityBytes - setCount * SET_BYTES) / SLAB_COUNT) & -RECORD_ALIGNMENT;
     }
 
     /** Reads without the lock, so the result means nothing. */
@@ -146,6 +151,40 @@ final class RowCacheShard {
         }
     }
 
+    long getUsedBytes() {
+        return (long) setCount * SET_BYTES + (long) usedSlabCount * slabBytes;
+    }
+
+    /** Evicts the records of the slabs beyond {@code maxBytes} and releases their memory. One slab always remains. Not for concurrent calls. */
+    void limitUsedBytes(long maxBytes) {
+        int slabCount = Math.clamp((maxBytes - (long) setCount * SET_BYTES) / Math.max(1, slabBytes), 1, SLAB_COUNT);
+        if (slabCount == maxSlabCount) {
+            return;
+        }
+        lock.lock();
+        try {
+            maxSlabCount = slabCount;
+            for (int slotOffset = 0;
+                    usedSlabCount > slabCount && slotOffset < slots.capacity();
+                    slotOffset += Integer.BYTES) {
+                int slot = slots.getInt(slotOffset);
+                if (slot != 0 && getSlabIndex(slot) >= slabCount) {
+                    slots.putInt(slotOffset, 0);
+                }
+            }
+            for (int slabIndex = slabCount; slabIndex < usedSlabCount; slabIndex++) {
+                slabEndOffsets[slabIndex] = 0;
+                slabLiveBytes[slabIndex] = 0;
+                SlabPages.releasePages(slabs.get(slabIndex));
+            }
+            usedSlabCount = Math.min(usedSlabCount, slabCount);
+            appendSlabIndex %= usedSlabCount;
+            evictionSlabIndex %= usedSlabCount;
+        } finally {
+            lock.unlock();
+        }
+    }
+
     void clearRows() {
         lock.lock();
         try {
@@ -203,17 +242,21 @@ final class RowCacheShard {
         slabLiveBytes[appendSlabIndex] += recordBytes;
     }
 
-    /** Compacts the slab with the most room. If that is little, it evicts from the next slab in turn instead. */
+    /** Compacts the slab with the most room. If that is little, it adds a slab, or else evicts from the next one in turn. */
     private void selectAppendSlab(int recordBytes) {
-        for (int slabIndex = 0; slabIndex < SLAB_COUNT; slabIndex++) {
+        for (int slabIndex = 0; slabIndex < usedSlabCount; slabIndex++) {
             if (slabLiveBytes[slabIndex] < slabLiveBytes[appendSlabIndex]) {
                 appendSlabIndex = slabIndex;
             }
         }
         full = slabBytes - slabLiveBytes[appendSlabIndex] < Math.max(recordBytes, slabBytes / MIN_FREE_SLAB_DIVISOR);
-        if (full) {
+        if (full && usedSlabCount < maxSlabCount) {
+            full = false;
+            appendSlabIndex = usedSlabCount;
+            usedSlabCount = appendSlabIndex + 1;
+        } else if (full) {
             appendSlabIndex = evictionSlabIndex;
-            evictionSlabIndex = (evictionSlabIndex + 1) % SLAB_COUNT;
+            evictionSlabIndex = (evictionSlabIndex + 1) % usedSlabCount;
         }
         compactAppendSlab();
     }

@@ -2,6 +2,7 @@ package com.worthwise.storage.cache;
 
 import com.worthwise.runtime.disk.BufferPool;
 import com.worthwise.runtime.disk.ValueCache;
+import com.worthwise.runtime.memory.MemoryGovernor;
 import com.worthwise.storage.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowMemory {
     private static final int MIN_MEAN_ROW_BYTES = 128;
     private static final int MIN_MEAN_VALUE_BYTES = 512;
+    private static final long FIXED_REFERENCE_BYTES = 26 << 20;
     private static final int BLOB_TAIL_BYTES = 64 << 10;
 
     private final RowCache rows;
@@ -24,12 +26,24 @@ public final class RowMemory {
     private final BufferPool blobTailPool;
     private final AtomicLong lastNamespace = new AtomicLong();
 
-    /** Rows get 56% of {@code cacheBytes}, blob references 40%, and derived values 4%. The pooled write buffers
+    /** Blob references get 26 MiB and an eighth of {@code cacheBytes}, but at most 40%. Derived values get 4%, and rows the rest. The pooled write buffers
      * add 5/4 of {@code writeBackBudget}. */
     public RowMemory(long cacheBytes, BufferBudget writeBackBudget, IntFunction<ByteBuffer> slabAllocator) {
-        rows = new RowCache(cacheBytes * 56 / 100, MIN_MEAN_ROW_BYTES, slabAllocator);
-        derivedValues = new RowCache(cacheBytes * 4 / 100, MIN_MEAN_VALUE_BYTES, slabAllocator);
-        references = new ReferenceCache(cacheBytes * 40 / 100, slabAllocator);
+        this(cacheBytes, 0, writeBackBudget, slabAllocator);
+    }
+
+    /** The same, with a row cache that can borrow up to {@code maxBorrowedBytes}. */
+    public RowMemory(
+            long cacheBytes,
+            long maxBorrowedBytes,
+            BufferBudget writeBackBudget,
+            IntFunction<ByteBuffer> slabAllocator) {
+        long referenceBytes = Math.min(cacheBytes * 40 / 100, FIXED_REFERENCE_BYTES + cacheBytes / 8);
+        long derivedBytes = cacheBytes * 4 / 100;
+        rows = new RowCache(
+                cacheBytes - referenceBytes - derivedBytes, maxBorrowedBytes, MIN_MEAN_ROW_BYTES, slabAllocator);
+        derivedValues = new RowCache(derivedBytes, 0, MIN_MEAN_VALUE_BYTES, slabAllocator);
+        references = new ReferenceCache(referenceBytes, slabAllocator);
         this.writeBackBudget = writeBackBudget;
         long writeBackBytes = writeBackBudget.getMaxBytes();
         blockPool = new BufferPool(
@@ -41,6 +55,10 @@ public final class RowMemory {
     /** Returns the buffers in which blob files collect their last values. */
     public BufferPool getBlobTailPool() {
         return blobTailPool;
+    }
+
+    public MemoryGovernor.Borrower getMemoryBorrower() {
+        return rows;
     }
 
     /** Evicts everything from the caches. The simulator calls it, so that reads meet the rows that it has damaged. */

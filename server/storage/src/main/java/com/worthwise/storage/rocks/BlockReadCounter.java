@@ -12,19 +12,21 @@ final class BlockReadCounter {
     private final PerfContext context;
     private long reportedCount;
     private long reportedBytes;
+    private long indexAndFilterReadCount;
 
     private BlockReadCounter(RocksDB database) {
         database.setPerfLevel(PerfLevel.ENABLE_COUNT);
         context = database.getPerfContext();
     }
 
-    /** Adds the reads that the calling thread has made since its previous call to {@code source}. */
-    static void recordReads(RocksDB database, IoStatistics.Source source, IoStatistics.Activity activity) {
+    /** Adds the reads that the calling thread has made since its previous call to {@code source}. Returns true if one was of
+     * an index or a filter. It ignores a virtual thread. */
+    static boolean recordReads(RocksDB database, IoStatistics.Source source, IoStatistics.Activity activity) {
         BlockReadCounter counter = THREAD_COUNTER.get();
         if (counter == null) {
             // The native context ends with the carrier thread, which a virtual thread can outlive.
             if (Thread.currentThread().isVirtual()) {
-                return;
+                return false;
             }
             counter = new BlockReadCounter(database);
             THREAD_COUNTER.set(counter);
@@ -36,6 +38,11 @@ final class BlockReadCounter {
                     .recordReads(readCount - counter.reportedCount, readBytes - counter.reportedBytes);
             counter.reportedCount = readCount;
             counter.reportedBytes = readBytes;
+            long previousCount = counter.indexAndFilterReadCount;
+            counter.indexAndFilterReadCount =
+                    counter.context.getIndexBlockReadCount() + counter.context.getFilterBlockReadCount();
+            return counter.indexAndFilterReadCount != previousCount;
         }
+        return false;
     }
 }

@@ -6,10 +6,13 @@ import com.worthwise.runtime.disk.Table;
 import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.storage.BufferBudget;
+import com.worthwise.storage.file.IoStatistics;
 import com.worthwise.storage.file.LocalVolume;
 import com.worthwise.storage.file.Volume;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +51,9 @@ final class RocksDatabase implements Database {
     /** A flush hook may need a lock that the writer holds, so a stall must end by itself. */
     private static final int MAX_STALL_MILLIS = 500;
 
+    private static final Set<Table.Layout> TABLE_CACHE_LAYOUTS =
+            EnumSet.of(Table.Layout.SMALL_VALUES, Table.Layout.CLUSTERED_VALUES, Table.Layout.LARGE_VALUES);
+
     private final LocalVolume volume;
     private final Executor executor;
     private final List<Table> tables;
@@ -85,12 +91,28 @@ final class RocksDatabase implements Database {
 
     @Override
     public byte @Nullable [] getValue(Table table, byte[] key) {
-        return reader.getValue(table, key);
+        return getValues(table, List.of(key)).getFirst();
     }
 
+    /**
+     * It caches no data block of a table whose rows are cached above. Few such blocks would be read again, and their turnover
+     * fragments the heap of malloc, which then takes as long to allocate a block as the kernel to read it.
+     */
     @Override
     public List<byte @Nullable []> getValues(Table table, List<byte[]> keys) {
-        return reader.getValues(table, keys);
+        if (!TABLE_CACHE_LAYOUTS.contains(table.layout())
+                || Thread.currentThread().isVirtual()) {
+            return reader.getValues(table, keys);
+        }
+        return handle.callGuarded(_ -> {
+            List<byte @Nullable []> values = handle.readValues(table, resources.uncachedReadOptions, keys);
+            if (handle.recordReads(table, IoStatistics.Activity.ACCESS)) {
+                // The option also keeps indexes and filters out of the cache, which every later read needs.
+                handle.readValues(table, resources.readOptions, keys);
+                handle.recordReads(table, IoStatistics.Activity.ACCESS);
+            }
+            return values;
+        });
     }
 
     @Override

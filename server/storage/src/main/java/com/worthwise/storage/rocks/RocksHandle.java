@@ -5,6 +5,8 @@ import com.worthwise.runtime.disk.PendingOperations;
 import com.worthwise.runtime.disk.Table;
 import com.worthwise.storage.file.IoStatistics;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,9 +97,9 @@ final class RocksHandle {
         return family;
     }
 
-    /** Attributes the calling thread's latest reads to {@code table}. Call it inside a guarded operation. */
-    void recordReads(Table table, IoStatistics.Activity activity) {
-        BlockReadCounter.recordReads(database, Objects.requireNonNull(ioSources.get(table.name())), activity);
+    /** Attributes the calling thread's latest reads to {@code table}, and returns true if they include an index or a filter. Call it inside a guarded operation. */
+    boolean recordReads(Table table, IoStatistics.Activity activity) {
+        return BlockReadCounter.recordReads(database, Objects.requireNonNull(ioSources.get(table.name())), activity);
     }
 
     /** Reads one row, as a pending operation of the disk. Call it inside a guarded operation. */
@@ -109,6 +111,30 @@ final class RocksHandle {
         } finally {
             pending.endOperation();
         }
+    }
+
+    /** Like {@link #readValue} for each key, but it reads a block once for all its rows. */
+    List<byte @Nullable []> readValues(Table table, ReadOptions options, List<byte[]> keys) throws RocksDBException {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        if (keys.size() > 1) {
+            PendingOperations.Generation pending =
+                    Objects.requireNonNull(ioSources.get(table.name())).beginRead();
+            try {
+                values.addAll(
+                        database.multiGetAsList(options, Collections.nCopies(keys.size(), getFamily(table)), keys));
+            } finally {
+                pending.endOperation();
+            }
+        } else {
+            keys.forEach(_ -> values.add(null));
+        }
+        for (int index = 0; index < keys.size(); index++) {
+            // multiGetAsList reports a failed read as an absent key, which would hide corruption.
+            if (values.get(index) == null) {
+                values.set(index, readValue(table, options, keys.get(index)));
+            }
+        }
+        return values;
     }
 
     List<ColumnFamilyHandle> getFamilies() {

@@ -39,6 +39,10 @@ final class RocksResources {
     private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 2560 * MIB;
     private static final long RATE_LIMITER_REFILL_MICROS = 4000;
     private static final long MAX_MEMTABLE_BYTES = 64 * MIB;
+
+    /** What the memtables leave for indexes, filters, and the data blocks of cursors and snapshots. */
+    private static final long PREFERRED_BLOCK_BYTES = 20 * MIB;
+
     private static final int MAX_CACHE_SHARD_COUNT = 16;
 
     /**
@@ -50,10 +54,10 @@ final class RocksResources {
     private static final double PROTECTED_CACHE_SHARE = 0.35;
 
     /** Below this, the fixed cost of hundreds of databases exceeds the memory, so the options minimize that cost. */
-    private static final long SMALL_ENGINE_BYTES = 60 * MIB;
+    private static final long SMALL_ENGINE_BYTES = 54 * MIB;
 
     /** Below this, the options also minimize the open files, for 60% more written bytes. */
-    private static final long MINIMAL_ENGINE_BYTES = 40 * MIB;
+    private static final long MINIMAL_ENGINE_BYTES = 38 * MIB;
 
     private static final int COMPRESSED_BLOCK_BYTES = 8 << 10;
 
@@ -69,6 +73,7 @@ final class RocksResources {
     final DBOptions databaseOptions;
     final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     final ReadOptions readOptions = new ReadOptions();
+    final ReadOptions uncachedReadOptions = new ReadOptions().setFillCache(false);
 
     /** A log file would take 170 KiB for each database: a buffer, and a copy of all options for its next rotation. */
     private final RocksLogger logger = new RocksLogger();
@@ -80,7 +85,9 @@ final class RocksResources {
         int shardCount =
                 Integer.highestOneBit(Math.clamp(memoryBytes / MIN_CACHE_SHARD_BYTES, 1, MAX_CACHE_SHARD_COUNT));
         cache = new LRUCache(memoryBytes, Integer.numberOfTrailingZeros(shardCount), false, PROTECTED_CACHE_SHARE);
-        memtableBudget = new BufferBudget(memoryBytes * 60 / 100, executor);
+        long memtableBytes =
+                Math.clamp(memoryBytes - PREFERRED_BLOCK_BYTES, memoryBytes * 60 / 100, memoryBytes * 3 / 4);
+        memtableBudget = new BufferBudget(memtableBytes, executor);
         space.addUnflushedByteCounter(memtableBudget::getTotalBytes);
         int threadCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 2, memoryBytes / (128 * MIB)), 2, 6);
@@ -97,7 +104,7 @@ final class RocksResources {
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
                 // It flushes only if the unused parts of memtables, which memtableBudget omits, are large.
-                .setWriteBufferManager(new WriteBufferManager(memoryBytes * 3 / 4, cache))
+                .setWriteBufferManager(new WriteBufferManager(memtableBytes * 5 / 4, cache))
                 .setRateLimiter(createRateLimiter())
                 .setSstFileManager(compactionLimit.fileManager)
                 .setMaxBackgroundJobs(4)

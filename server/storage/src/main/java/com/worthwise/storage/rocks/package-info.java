@@ -13,7 +13,8 @@
  * <p>A node of about 1 GiB or less compacts every table after 4 flushes. The flushes and compactions of a node share a
  * write limit that RocksDB tunes between 128 MiB/s and 2.5 GiB/s.
  *
- * <p>RocksDB reads the missing blocks of a batch one after another. An open database with three tables takes about 0.6
+ * <p>A read by key of a table with a cache of its own, outside a snapshot, caches only the index and filter blocks.
+ * RocksDB reads the missing blocks of a batch one after another. An open database with three tables takes about 0.6
  * MiB, about 50 file descriptors under load, and no thread.
  */
 package com.worthwise.storage.rocks;

@@ -16,14 +16,14 @@ class RowCacheTest {
     private static final int MIN_MEAN_RECORD_BYTES = 128;
     private static final int KEY_BYTES = 90;
 
-    private final RowCache cache = new RowCache(CAPACITY_BYTES, MIN_MEAN_RECORD_BYTES, ByteBuffer::allocate);
+    private final RowCache cache = new RowCache(CAPACITY_BYTES, 0, MIN_MEAN_RECORD_BYTES, ByteBuffer::allocate);
 
     /** Small values fill the index first, and large ones the slabs. */
     @ParameterizedTest
     @CsvSource({"16384,8", "16384,1200", "131072,600", "1048576,300", "9000000,40000"})
     void returnsOnlyTheLatestValueOfTheSameKeyAndNamespace(int capacityBytes, int maxValueBytes) {
         AtomicLong allocatedBytes = new AtomicLong();
-        RowCache tested = new RowCache(capacityBytes, MIN_MEAN_RECORD_BYTES, sizeBytes -> {
+        RowCache tested = new RowCache(capacityBytes / 4, capacityBytes * 3 / 4, MIN_MEAN_RECORD_BYTES, sizeBytes -> {
             allocatedBytes.addAndGet(sizeBytes);
             return ByteBuffer.allocateDirect(sizeBytes);
         });
@@ -31,6 +31,11 @@ class RowCacheTest {
         byte[][][] values = new byte[3][300][];
         int hitCount = 0;
         for (int step = 0; step < 60_000; step++) {
+            if (step % 2000 == 0) {
+                long maxBorrowedBytes = random.nextInt(capacityBytes);
+                tested.limitBorrowedBytes(maxBorrowedBytes);
+                assertThat(tested.getBorrowedBytes()).isLessThanOrEqualTo(maxBorrowedBytes);
+            }
             int namespace = random.nextInt(values.length);
             int index = random.nextInt(1 + random.nextInt(values[0].length));
             RowKey key = createKey(index);
@@ -80,6 +85,20 @@ class RowCacheTest {
         }
 
         assertThat(cache.findValue(2, createKey(49_999))).isNotNull();
+    }
+
+    @Test
+    void borrowsOnlyWhatItsRowsNeed() {
+        RowCache borrower =
+                new RowCache(CAPACITY_BYTES, 3L * CAPACITY_BYTES, MIN_MEAN_RECORD_BYTES, ByteBuffer::allocate);
+        IntStream.range(0, 7000).forEach(index -> borrower.putValue(1, createKey(index), new byte[280]));
+        assertThat(borrower.getBorrowedBytes()).isZero();
+
+        borrower.limitBorrowedBytes(3L * CAPACITY_BYTES);
+        IntStream.range(0, 7000).forEach(index -> borrower.putValue(1, createKey(index), new byte[280]));
+
+        assertThat(borrower.getBorrowedBytes()).isBetween((long) CAPACITY_BYTES, 3L * CAPACITY_BYTES / 2);
+        assertThat(IntStream.range(0, 7000)).allMatch(index -> borrower.findValue(1, createKey(index)) != null);
     }
 
     private long countCachedRows(int rowCount) {

@@ -60,7 +60,7 @@ final class KeywordContext {
     private static SectionCache createCache(NodeEnvironment environment, ExtentMetrics metrics) {
         long capacityBytes = environment.getMemoryPlan().getBytes(OffHeapBudget.VECTOR_CODES);
         MemoryGovernor governor = environment.getMemoryGovernor();
-        SectionCache cache = new SectionCache(() -> capacityBytes - governor.getWithheldBytes(), metrics);
+        SectionCache cache = new SectionCache(() -> capacityBytes - governor.getUnavailableCacheBytes(), metrics);
         governor.addListener(cache::evictExcess);
         return cache;
     }
