@@ -82,6 +82,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Blob files, garbage and compaction](storage-compaction.md)
 - [Compact rows](storage-compact-rows.md)
 - [Less RocksDB for an edit](storage-row-reads.md)
+- [Where the memory for rows goes](storage-row-memory.md)
 - [Running the storage engine in simulations](storage-engine-in-simulations.md)
 - [Where the written bytes go, and a garbage budget for the node](storage-garbage-budget.md)
 - [The cost of page text](storage-page-text.md)

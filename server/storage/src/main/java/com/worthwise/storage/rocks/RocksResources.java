@@ -163,7 +163,8 @@ final class RocksResources {
                 .setLevel0SlowdownWritesTrigger(WriteStallLimits.SLOWDOWN_FILE_COUNT)
                 .setLevel0StopWritesTrigger(WriteStallLimits.STOP_FILE_COUNT)
                 // Small memtables make level 0 small, so the next level must be small too.
-                .setMaxBytesForLevelBase(memoryBytes < SMALL_ENGINE_BYTES ? memoryBytes / 2 : Math.min(memoryBytes, 1024 * MIB));
+                .setMaxBytesForLevelBase(
+                        memoryBytes < SMALL_ENGINE_BYTES ? memoryBytes / 2 : Math.min(memoryBytes, 1024 * MIB));
         switch (layout) {
             case SMALL_VALUES -> tuneForPointReads(options, format, memoryBytes);
             case LARGE_VALUES -> {
