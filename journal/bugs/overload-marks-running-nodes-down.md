@@ -13,7 +13,8 @@ fenced each other as silent, and a leader that waits to revoke a fence ignores i
 timer each have a thread instead of a pool or the shared timer, with the shortest time slice. No timeout changed, so a failed node is detected as soon as before.
 No message changed either.
 
-At 6,500 edits/s for 80 s, with the former admission and keepalive timer, no node was then `down`, no voter was fenced, and leaders changed only by the controller's three transfers. Each build ran once.
+At 6,500 edits/s for 80 s, with the former admission and keepalive timer, no node was then `down`, no voter was fenced, and leaders changed only by the controller's three transfers.
+At 9,000 edits/s for 90 s, with the new admission (`8a40536b`), the same held, with two transfers. The generator itself dropped 38% of those writes. Each build ran once.
 
 **Test.** `NodeServerTest.servesPriorityHeartbeatAndSearchCallsWhileEveryOtherNetworkThreadIsBlocked`, with the methods 131 and 300.
 
