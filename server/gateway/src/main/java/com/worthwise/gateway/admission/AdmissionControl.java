@@ -53,7 +53,7 @@ public final class AdmissionControl {
     /** The log paces large batches, so their target delay grows with their cost, up to this factor. */
     private static final int MAX_BATCH_TARGET_FACTOR = 10;
 
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
     private static final long IDLE_NANOS = 30_000_000_000L;
 
     private final Clock clock;

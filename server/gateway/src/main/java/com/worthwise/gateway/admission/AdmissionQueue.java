@@ -19,9 +19,9 @@ final class AdmissionQueue {
     private static final long WINDOW_NANOS = 500_000_000;
     private static final double CAPACITY_DECAY_PER_SECOND = 0.8;
     private static final double PEAK_HALF_LIFE_SECONDS = 30;
-    private static final double OVERLOAD_QUEUE_SECONDS = 0.025;
+    private static final double OVERLOAD_QUEUE_SECONDS = 0.015;
     private static final int MIN_OVERLOAD_QUEUE_SIZE = 2;
-    private static final long MAX_OVERLOAD_WAIT_NANOS = 60_000_000;
+    private static final long MAX_OVERLOAD_WAIT_NANOS = 40_000_000;
 
     /** The queue grows in a window with this many arrivals for each start. */
     private static final double GROWING_DEMAND = 1.05;

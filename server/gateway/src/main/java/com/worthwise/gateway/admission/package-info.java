@@ -35,7 +35,7 @@
  *
  * <p>A queue is overloaded when 1.75 times its capacity has arrived for a second while its limit fell. It also is when it has grown for
  * 1.5 s, a lower limit has lowered the latency, and a read has waited 1 s or a write 3 s. Until then requests wait, for up to 3 s
- * (reads), 8 s (single writes) or 20 s (batches). An overloaded queue holds 25 ms of work and no request for over 60 ms, and refuses the
+ * (reads), 8 s (single writes) or 20 s (batches). An overloaded queue holds 15 ms of work and no request for over 50 ms, and refuses the
  * heaviest flows first. That ends after a second in which 95% of the arrivals started.
  *
  * <p>While most gateways' own queues are overloaded, the controller postpones optional copies, and tells all gateways, so that none

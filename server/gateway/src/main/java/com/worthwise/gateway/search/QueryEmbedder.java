@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Embeds concurrent queries in shared calls. Thread-safe. A query whose call failed is retried alone, so that one bad
- * input cannot fail the others twice. An {@link EmbeddingQueue} decides which queries start. One that it refuses
+ * input cannot fail the others twice. An {@link EmbeddingQueue} and an {@link EmbedderRateLimit} decide which queries start. One that they refuse
  * gets 429.
  *
  * <p>A server that refuses one query can answer as one that is down. So a query counts as refused only after several rounds, in
@@ -63,6 +63,7 @@ final class QueryEmbedder {
     private final CheckTimer checkTimer;
     private final LingerPolicy trigger;
     private final EmbeddingQueue<Query> queue = new EmbeddingQueue<>();
+    private final EmbedderRateLimit rateLimit = new EmbedderRateLimit();
     private final Deque<Query> retries = new ArrayDeque<>();
     /** The time of each throttled workspace's latest refusal, oldest first. */
     private final LinkedHashMap<ByteString, Long> refusalMillisByWorkspace = new LinkedHashMap<>();
@@ -139,7 +140,7 @@ final class QueryEmbedder {
         Query query = new Query(workspaceKey, text, trace, clock.getMonotonicMillis(), deadlineMillis);
         boolean admitted;
         synchronized (this) {
-            admitted = queue.tryAddQuery(query, query.arrivalMillis);
+            admitted = rateLimit.tryAcquire(workspaceKey, query.arrivalMillis) && queue.tryAddQuery(query, query.arrivalMillis);
         }
         if (!admitted) {
             refuseQuery(query);
@@ -277,9 +278,13 @@ final class QueryEmbedder {
                         runningCallCount--;
                         if (failure == null) {
                             queue.recordAnswer(call, clock.getMonotonicMillis());
+                            rateLimit.recordAnswer(batch.size(), clock.getMonotonicMillis());
                         } else if (Futures.unwrapFailure(failure) instanceof EmbeddingException exception
                                 && exception.getKind() == EmbeddingException.Kind.RETRYABLE) {
                             queue.recordCongestion(clock.getMonotonicMillis());
+                            if (exception.getRetryDelay() != null) {
+                                rateLimit.recordRetryAfter(exception.getRetryDelay().toMillis(), clock.getMonotonicMillis());
+                            }
                         }
                     }
                     for (int index = 0; index < batch.size(); index++) {

@@ -13,7 +13,6 @@ import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.io.IOException;
@@ -28,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The embedder serves its inputs in arrival order, and adds a constant latency. All times are virtual. */
 class QueryEmbedderLoadTest {
@@ -127,9 +125,6 @@ class QueryEmbedderLoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the flood uses up the server's rate limit, and its Retry-After exceeds the others' timeout",
-            withExceptions = KnownFailure.class)
     void floodAtARateLimitedEmbedderFailsNoQueryOfAnotherWorkspace() {
         startEmbedder();
         for (int index = 0; index < 2000; index++) {
@@ -145,8 +140,8 @@ class QueryEmbedderLoadTest {
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(otherStatuses).hasSize(200);
-        KnownFailure.runAssertion(
-                () -> assertThat(otherStatuses.subList(100, 200)).containsOnly(200));
+        assertThat(otherStatuses.subList(100, 200)).containsOnly(200);
+        assertThat(busyStatuses).contains(429).filteredOn(status -> status == 200).hasSizeGreaterThan(400);
     }
 
     private void startEmbedder() {
