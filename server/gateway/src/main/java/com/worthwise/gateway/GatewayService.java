@@ -339,9 +339,17 @@ public final class GatewayService implements RoleService, HttpHandler {
                         ? limiter.runWithLimits(handler, routes.getBodyExecutor())
                         : handler.get())
                 .whenComplete((_, failure) -> {
-                    boolean served = failure == null
-                            || (Futures.unwrapFailure(failure) instanceof ApiException error
-                                    && error.getCode() == ErrorCode.NOT_FOUND);
+                    ApiException error = failure != null && Futures.unwrapFailure(failure) instanceof ApiException cause
+                            ? cause
+                            : null;
+                    if (error != null
+                            && error.getCode() == ErrorCode.OVERLOADED
+                            && (error.getRefusalSource() == RefusalSource.MEMORY
+                                    || error.getRefusalSource() == RefusalSource.BACKEND)) {
+                        admission.finishRefusedRequest(ticket);
+                        return;
+                    }
+                    boolean served = failure == null || (error != null && error.getCode() == ErrorCode.NOT_FOUND);
                     admission.finishRequest(
                             ticket,
                             served && !timing.waitsForVersion() ? timing.getEmbedNanos() : AdmissionControl.UNKNOWN,

@@ -22,9 +22,7 @@
  * requests hold under 35% of the heap. Its excess does not count against other workspaces. The pools {@code delete},
  * {@code restriction} and {@code update} each have a reserve of 1/32 of that memory, for the requests that it refuses.
  *
- * <p>A workspace is light if most requests in flight belong to workspaces with at least four times as many. The
- * throttles of network threads, puts and searches exempt it, that of puts for up to half of the log's rate, and its
- * reads go first in a store's queue. A write is bulk if its batch has over 16 operations. It is also bulk if it holds
+ * <p>An admitted request then waits for a slot of the {@code admission} package. A write is bulk if its batch has over 16 operations. It is also bulk if it holds
  * over 256 KiB, and its workspace holds over 4 MiB in requests above that size on average.
  *
  * <h2>The memory of a request</h2>

@@ -189,6 +189,18 @@ public final class AdmissionControl {
         completeTickets(decided);
     }
 
+    /** Ends a request that ran and got 429 for lack of memory or from another node. That lowers only the limit of its own flow. */
+    public void finishRefusedRequest(Ticket ticket) {
+        synchronized (this) {
+            ticket.served = false;
+            if (ticket.flow.queue != null) {
+                ticket.flow.queue.limit.recordRefusal();
+                updateLimit(ticket.flow.queue, ticket.kind.targetDelayNanos, clock.getMonotonicNanos());
+            }
+        }
+        finishRequest(ticket, UNKNOWN, false);
+    }
+
     /** Records that the log has deferred a write. A {@code small} one shows that all writes of its partition must wait. */
     public synchronized void recordDeferral(String workspaceId, RequestKind kind, boolean small) {
         Flow flow = flows.get(new FlowKey(workspaceId, kind));
@@ -353,10 +365,10 @@ public final class AdmissionControl {
     private void freeSlots(Ticket ticket) {
         Flow flow = ticket.flow;
         for (int index = 0; index < ticket.slotCount; index++) {
-            ticket.queues[index].releaseSlot();
+            ticket.queues[index].releaseSlot(ticket.served);
         }
         if (flow.queue != null && !isInFlowQueue(ticket)) {
-            flow.queue.releaseSlot();
+            flow.queue.releaseSlot(ticket.served);
             flow.queue.limit.recordEnd(0);
         }
         flow.cost -= ticket.cost;
@@ -398,6 +410,9 @@ public final class AdmissionControl {
         if (flow.queue != null) {
             flow.queue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
             flow.queue.limit.recordConcurrency(ticket.earlierRequestCount, latencyNanos);
+            if (Objects.requireNonNull(flow.partition).getQueue(ticket.kind).isOverloaded(nowNanos)) {
+                flow.queue.limit.markSaturated(nowNanos);
+            }
             updateFlooding(flow, flow.queue, nowNanos);
             int factor = ticket.kind == RequestKind.BATCH ? Math.min(MAX_BATCH_TARGET_FACTOR, ticket.cost) : 1;
             updateLimit(

@@ -21,7 +21,7 @@ final class AdmissionQueue {
     private static final double PEAK_HALF_LIFE_SECONDS = 30;
     private static final double OVERLOAD_QUEUE_SECONDS = 0.015;
     private static final int MIN_OVERLOAD_QUEUE_SIZE = 2;
-    private static final long MAX_OVERLOAD_WAIT_NANOS = 40_000_000;
+    private static final long MAX_OVERLOAD_WAIT_NANOS = 35_000_000;
 
     /** The queue grows in a window with this many arrivals for each start. */
     private static final double GROWING_DEMAND = 1.05;
@@ -31,7 +31,7 @@ final class AdmissionQueue {
     /** A shorter queue belongs to a victim of the overload, and may wait for as long as its requests can. */
     private static final int MIN_BACKLOG_COUNT = 64;
 
-    /** With this multiple of the capacity arriving in two windows, no request needs to have waited long. */
+    /** At this {@link #getSurge}, no request needs to have waited long. */
     private static final double CLEAR_OVERLOAD_DEMAND = 1.75;
 
     final DelayLimit limit;
@@ -51,8 +51,6 @@ final class AdmissionQueue {
     /** The highest recent rate of completions. */
     private double capacityPerSecond;
 
-    private double windowDemand = 1;
-    private double demand = 1;
     private int growingWindowCount;
     private int calmWindowCount;
     private boolean overloaded;
@@ -79,10 +77,10 @@ final class AdmissionQueue {
 
     /** Returns true if the queue is overloaded or about to be, and some arrivals of the latest window did not start. */
     boolean isOverflowing(long nowNanos) {
-        return (isOverloaded(nowNanos) || demand >= CLEAR_OVERLOAD_DEMAND) && growingWindowCount > 0;
+        return (isOverloaded(nowNanos) || getSurge() >= CLEAR_OVERLOAD_DEMAND) && growingWindowCount > 0;
     }
 
-    /** Returns the arrivals as a multiple of the highest rate of completions of the last minutes. */
+    /** Returns the arrivals of the last two windows as a multiple of the highest rate of completions of the last minutes. */
     double getSurge() {
         return Math.min(arrivalsPerSecond, previousArrivalsPerSecond) / Math.max(1, peakPerSecond);
     }
@@ -102,8 +100,7 @@ final class AdmissionQueue {
     void endFlood(double minLimit, long nowNanos) {
         flooded = false;
         overloaded = false;
-        demand = 1;
-        windowDemand = 1;
+        arrivalsPerSecond = 0;
         growingWindowCount = 0;
         peakPerSecond = Math.min(peakPerSecond, floodStartPeakPerSecond);
         capacityPerSecond = peakPerSecond;
@@ -137,9 +134,10 @@ final class AdmissionQueue {
         startCount++;
     }
 
-    void releaseSlot() {
+    /** Only a {@code served} request counts for the capacity. */
+    void releaseSlot(boolean served) {
         slotCount--;
-        endCount++;
+        endCount += served ? 1 : 0;
     }
 
     /** Queues {@code ticket}, and returns the request that must be refused for it, which can be {@code ticket} itself. */
@@ -189,16 +187,13 @@ final class AdmissionQueue {
                 peakPerSecond * Math.pow(2, (flooded ? seconds : -seconds) / PEAK_HALF_LIFE_SECONDS));
         previousArrivalsPerSecond = arrivalsPerSecond;
         arrivalsPerSecond = arrivalCount / seconds;
-        double newDemand = Math.max(1, arrivalsPerSecond / Math.max(1, capacityPerSecond));
-        demand = Math.min(windowDemand, newDemand);
-        windowDemand = newDemand;
         boolean growing = arrivalCount > GROWING_DEMAND * startCount && elapsedNanos < 4 * WINDOW_NANOS;
         growingWindowCount = growing ? growingWindowCount + 1 : 0;
         calmWindowCount = growing ? 0 : calmWindowCount + (int) Math.min(2, elapsedNanos / WINDOW_NANOS);
         overloaded = overloaded
                 ? calmWindowCount < 2
                 : growing
-                        && ((demand >= CLEAR_OVERLOAD_DEMAND && limit.isCongested(nowNanos) && !limit.isDeferring())
+                        && ((getSurge() >= CLEAR_OVERLOAD_DEMAND && limit.isCongested(nowNanos) && !limit.isDeferring())
                                 || (growingWindowCount >= MIN_GROWING_WINDOW_COUNT
                                         && limit.isSaturated(nowNanos)
                                         && hasLongWait(nowNanos)));

@@ -55,6 +55,7 @@ final class DelayLimit {
     private static final double RISING_FACTOR = 1.75;
     private static final long STEADY_NANOS = 1_500_000_000;
 
+    private static final int MAX_UNLOADED_COUNT = 4;
     private static final long MIN_STALL_NANOS = 500_000_000;
 
     /** A period is late if the log has deferred one put for this many that completed. */
@@ -71,6 +72,7 @@ final class DelayLimit {
     private final long[] samples = new long[MAX_SAMPLE_COUNT];
     private int sampleCount;
     private int deferralCount;
+    private int refusalCount;
     private int peakCount;
     private long periodStartNanos;
     private long firstSampleStartNanos;
@@ -141,6 +143,10 @@ final class DelayLimit {
         startPeriod(nowNanos);
     }
 
+    void markSaturated(long nowNanos) {
+        saturationEndNanos = nowNanos + CONGESTION_NANOS;
+    }
+
     void copyBase(DelayLimit source) {
         baseNanos = source.baseNanos;
     }
@@ -184,7 +190,7 @@ final class DelayLimit {
 
     /** Records the latency of a request that found {@code requestCount} others. With few, this limit's load has not caused it. */
     void recordConcurrency(long requestCount, long latencyNanos) {
-        if (requestCount <= Math.max(1, limit / 4)) {
+        if (requestCount <= Math.clamp(limit / 4, 1, MAX_UNLOADED_COUNT)) {
             unloadedNanos = (double) latencyNanos;
         }
     }
@@ -193,6 +199,12 @@ final class DelayLimit {
     void recordDeferral(long nowNanos) {
         progressNanos = nowNanos;
         deferralCount++;
+    }
+
+    /** Records a request that ran and was refused for lack of memory or by a store. Its siblings have caused that. */
+    void recordRefusal() {
+        deferralCount++;
+        refusalCount++;
     }
 
     /** Doubles a limit whose requests yield no samples. They wait for a failed node or for a version, which is no load. */
@@ -214,7 +226,7 @@ final class DelayLimit {
         }
         if (deferralCount * COMPLETIONS_PER_DEFERRAL > sampleCount) {
             limit = Math.max(minLimit, Math.min(limit, peakCount) * FALLEN_SHARE);
-            deferring = true;
+            deferring = refusalCount == 0;
             congestionEndNanos = nowNanos + CONGESTION_NANOS;
             saturationEndNanos = congestionEndNanos;
         } else {
@@ -247,6 +259,7 @@ final class DelayLimit {
         busyNanos = 0;
         sampleCount = 0;
         deferralCount = 0;
+        refusalCount = 0;
     }
 
     private void updateBase(boolean overloaded, long currentEpoch, long nowNanos) {
@@ -309,7 +322,7 @@ final class DelayLimit {
             reference = new Reference(usedLimit, latencyNanos, nowNanos);
         } else if (usedLimit <= Math.max(minLimit, overloaded ? 0 : reference.limit() / 2)) {
             if (nowNanos - reference.timeNanos() >= (overloaded ? OVERLOADED_FUTILE_NANOS : FUTILE_NANOS)) {
-                restart(overloaded ? limit : reference.limit(), nowNanos);
+                restart(overloaded ? limit : Math.max(2 * MIN_FINE_LIMIT, reference.limit()), nowNanos);
             }
             return;
         }

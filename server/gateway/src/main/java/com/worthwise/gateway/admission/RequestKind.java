@@ -5,15 +5,15 @@ import java.util.concurrent.TimeUnit;
 /** The kinds of request that are admitted separately, so that a workspace's flood of one does not delay its others. */
 public enum RequestKind {
     READ(90, 1000, 3000),
-    PUT(200, 3000, 8000),
+    PUT(120, 3000, 8000),
     /** An import waits for its responses, so it can be slowed down without refusals. */
-    BATCH(200, 10_000, 20_000),
+    BATCH(120, 10_000, 20_000),
     /** The patches without readers, and the puts of workspaces. */
-    UPDATE(200, 3000, 8000),
+    UPDATE(120, 3000, 8000),
     /** Patches of readers, and small batches of only those, restrictions and deletes. */
-    RESTRICTION(200, 3000, 8000),
+    RESTRICTION(120, 3000, 8000),
     /** Deletes, and small batches of only deletes. A flood of restrictions does not delay them. */
-    DELETE(200, 3000, 8000);
+    DELETE(120, 3000, 8000);
 
     /** The median latency above the base latency at which a workspace's or a partition's limit falls. */
     final long targetDelayNanos;

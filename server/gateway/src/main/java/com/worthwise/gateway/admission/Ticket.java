@@ -24,6 +24,7 @@ public final class Ticket {
 
     int slotCount;
     long startNanos;
+    boolean served = true;
 
     /** Null if the request has never waited. */
     @Nullable

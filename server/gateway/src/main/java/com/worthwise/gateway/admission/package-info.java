@@ -16,8 +16,8 @@
  * <pre>
  * queue of              steered by                             target   first limit   lowest limit
  * a busy flow           its own requests, and the log's        90 ms    6             1
- *                       deferrals; reads, and writes           200 ms
- * a partition's writes  the same, for flows that are not busy  200 ms   none          16
+ *                       deferrals; reads, and writes           120 ms
+ * a partition's writes  the same, for flows that are not busy  120 ms   none          16
  * a partition           the reads of flows that are not busy   90 ms    none          4
  * the gateway           their searches, at most 10 a second    45 ms    none          8
  *                       from each partition
@@ -33,7 +33,7 @@
  *
  * <h2>Refusals</h2>
  *
- * <p>A queue is overloaded when 1.75 times its capacity has arrived for a second while its limit fell. It also is when it has grown for
+ * <p>A queue is overloaded when 1.75 times its highest recent rate has arrived for a second while its limit fell. It also is when it has grown for
  * 1.5 s, a lower limit has lowered the latency, and a read has waited 1 s or a write 3 s. Until then requests wait, for up to 3 s
  * (reads), 8 s (single writes) or 20 s (batches). An overloaded queue holds 15 ms of work and no request for over 50 ms, and refuses the
  * heaviest flows first. That ends after a second in which 95% of the arrivals started.

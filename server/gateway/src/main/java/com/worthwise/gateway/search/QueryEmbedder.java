@@ -140,7 +140,8 @@ final class QueryEmbedder {
         Query query = new Query(workspaceKey, text, trace, clock.getMonotonicMillis(), deadlineMillis);
         boolean admitted;
         synchronized (this) {
-            admitted = rateLimit.tryAcquire(workspaceKey, query.arrivalMillis) && queue.tryAddQuery(query, query.arrivalMillis);
+            admitted = rateLimit.tryAcquire(workspaceKey, query.arrivalMillis)
+                    && queue.tryAddQuery(query, query.arrivalMillis);
         }
         if (!admitted) {
             refuseQuery(query);
@@ -283,7 +284,8 @@ final class QueryEmbedder {
                                 && exception.getKind() == EmbeddingException.Kind.RETRYABLE) {
                             queue.recordCongestion(clock.getMonotonicMillis());
                             if (exception.getRetryDelay() != null) {
-                                rateLimit.recordRetryAfter(exception.getRetryDelay().toMillis(), clock.getMonotonicMillis());
+                                rateLimit.recordRetryAfter(
+                                        exception.getRetryDelay().toMillis(), clock.getMonotonicMillis());
                             }
                         }
                     }

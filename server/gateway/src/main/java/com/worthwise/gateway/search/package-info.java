@@ -16,7 +16,7 @@
  * <h2>Steps of a search</h2>
  *
  * <ol>
- *   <li>{@link QueryEmbedder} embeds the query, in the order of its {@link EmbeddingQueue}. While four calls are running, queries wait for one of them, at most for
+ *   <li>{@link QueryEmbedder} embeds the query, in the order of its {@link EmbeddingQueue} and within its {@link EmbedderRateLimit}. While four calls are running, queries wait for one of them, at most for
  *       {@code gateway.query_linger}, and share the next call. If this node has a log replica of the partition, the
  *       search first takes that replica's read confirmation, so the leader needs no round trip for the version check.
  *   <li>One replica of each vector shard is scanned for slightly more than {@code top_k} candidates. With many shards,

@@ -141,7 +141,10 @@ class QueryEmbedderLoadTest {
 
         assertThat(otherStatuses).hasSize(200);
         assertThat(otherStatuses.subList(100, 200)).containsOnly(200);
-        assertThat(busyStatuses).contains(429).filteredOn(status -> status == 200).hasSizeGreaterThan(400);
+        assertThat(busyStatuses)
+                .contains(429)
+                .filteredOn(status -> status == 200)
+                .hasSizeGreaterThan(400);
     }
 
     private void startEmbedder() {
