@@ -142,13 +142,16 @@ public final class SegmentStore {
         }
     }
 
-    /** Returns true if the obsolete files exceed their limits. */
+    /** Returns true if the obsolete files cannot wait for a regular flush. */
     private boolean addObsoleteFiles(List<Segment> segments) {
         long currentBytes =
                 layers.getSegments().stream().mapToLong(Segment::getSizeBytes).sum();
+        // They must not be what keeps a merge of all segments from starting.
+        boolean lacksSpace = context.disk.getSpace().getRewriteBytes() < 2 * currentBytes;
         synchronized (obsoleteFiles) {
             segments.forEach(segment -> obsoleteFiles.add(new ObsoleteFile(segment.file, segment.getSizeBytes())));
-            return obsoleteFiles.size() > MAX_OBSOLETE_FILE_COUNT
+            return lacksSpace
+                    || obsoleteFiles.size() > MAX_OBSOLETE_FILE_COUNT
                     || (double) obsoleteFiles.stream()
                                     .mapToLong(ObsoleteFile::sizeBytes)
                                     .sum()

@@ -32,8 +32,8 @@
  * most garbage once a node has 12%. A node collects one replica at a time.
  *
  * <p>A merge waits for free space for its output, which is at most the size of the replica. A merged file is deleted
- * once a manifest without it is durable and no reader has it. A start deletes the files that the manifest does not
- * name.
+ * once a manifest without it is durable and no reader has it. The inputs of small merges wait for the next regular
+ * flush of the rows, up to a quarter of the segments' size. A start deletes the files that the manifest does not name.
  */
 @NullMarked
 package com.worthwise.extent;

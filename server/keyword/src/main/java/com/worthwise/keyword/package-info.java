@@ -23,10 +23,12 @@
  * <ol>
  *   <li>If its terms have over 100,000 postings, it samples the filter on the first documents. If the filter passes
  *       few chunks, it is evaluated for all documents.
- *   <li>It collects the highest scores, in windows of 8,192 chunks. Unless the search is {@code exact},
+ *   <li>It collects the highest scores, in windows of 8,192 chunks, from the largest source first. Unless the search is {@code exact},
  *       {@link WindowScanner} omits the postings that an upper bound shows to be irrelevant.
  *   <li>It checks those chunks against the filter in descending score, and repeats step 2 below them if too few pass.
  * </ol>
+ *
+ * <p>Searches reuse {@link SearchBuffers}, and the runs of one segment reuse {@link RunBuffers}.
  *
  * <p>The words of {@code phrases} are intersected first, and
  * the gateway checks the text in the order of the scores. {@code TermRunBenchmark}, in the tests of the module

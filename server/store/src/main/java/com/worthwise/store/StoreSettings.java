@@ -44,7 +44,7 @@ public final class StoreSettings {
     public static final Setting<Long> KEYWORD_WRITE_BUFFER_SIZE = Setting.ofSize(
             "keyword.write_buffer_size",
             "256MiB",
-            "Heap for the postings that are not in segment files yet. It also bounds the memory of their merges. By default at most 3% of the heap.");
+            "Heap for the postings that are not in segment files yet. It also bounds the memory of their merges. By default at most 6% of the heap.");
 
     public static final List<Setting<?>> ALL = List.of(
             FEED_LINGER,

@@ -8,6 +8,8 @@
  * searches of its workspace per unit of time * (16 KiB for each read + the bytes that it spares a search) / its size
  * </pre>
  *
+ * <p>For a page of a long term run, only the share of the searches that is expected to need it counts.
+ *
  * <p>So as memory grows, a workspace of vectors gets its sign planes, then its second planes, and then its records. A
  * section that a search has read is admitted if it outranks those that it would evict. In a full cache it must also
  * outrank every section that was evicted. Other sections are loaded in the background, and in a cache that is over half

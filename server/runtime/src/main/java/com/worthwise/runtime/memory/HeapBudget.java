@@ -9,7 +9,7 @@ public enum HeapBudget {
     /** Writes that the node's partitions have queued or proposed, and not applied yet. */
     LOG_WRITES(null, 1, 0.06, 256),
     FEED_CACHE("log.feed_cache_bytes", 1, 0.05, 128),
-    RETAINED_ENTRIES("raft.max_retained_bytes", 1, 0.06, 128),
+    RETAINED_ENTRIES("raft.max_retained_bytes", 1, 0.03, 128),
     /** Feed batches of store replicas that are behind, from their request until they are applied. */
     STORE_BATCHES(null, 1, 0.03, 192),
     /** A pending chunk takes about 1 KiB with its text. */
@@ -19,8 +19,8 @@ public enum HeapBudget {
     INDEX_CACHE("vector.index_cache_size", 1, 0.06, Integer.MAX_VALUE),
     /** The principals and filters of the searches that the stores have admitted, from all gateways. */
     SEARCH_FILTERS(null, 1, 0.04, 256),
-    /** The write buffers of the keyword postings, and which chunks of recently searched workspaces have ended. */
-    KEYWORD_POSTINGS("keyword.write_buffer_size", 1, 0.03, 256),
+    /** The write and search buffers of the keyword postings, and which chunks of recently searched workspaces have ended. */
+    KEYWORD_POSTINGS("keyword.write_buffer_size", 1, 0.06, 256),
     /** The indexes of readers and attributes for the keyword searches of large workspaces. */
     KEYWORD_ACCESS_INDEXES(null, 1, 0.01, 1024),
     /** Held only during a start, before the other budgets fill. */
