@@ -135,6 +135,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Filter expressions, contexts and explanations](filter-expressions.md)
 - [Postings for every workspace](postings-storage.md)
 - [The cost of postings for an edit: analysis, codes and title changes](postings-cost.md)
+- [Allocation and reads of postings and segments](postings-allocation.md)
 - [Fusing vector and keyword rankings](hybrid-fusion.md)
 
 ## CPU and threads
