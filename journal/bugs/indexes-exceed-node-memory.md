@@ -55,7 +55,7 @@ Two changes preceded that run, and neither was measured alone:
 - A scan gets 2 threads while its index loads, instead of 3/8 of the cores. Loads beside scans advanced by about 6,000 chunks/s on a node before, and by 11,000 to 25,000 after.
 - A load encodes the vectors of a concurrent import in parallel. In an earlier run the source's first load had started again after 4.8 million chunks, probably because its queue overflowed.
 
-**Fix** (`IndexHandover`, for workspaces of at least five times `vector.cache_threshold`).
+**Fix** (`IndexHandover`, for workspaces of at least five times `vector.cache_threshold_chunks`).
 
 - If a target on its node lacks the memory, a replica of the source releases its index, provided that a peer keeps one. The first replica to load it keeps it, or of several the one with the lowest ID.
   A first version always chose the lowest ID, and released nothing while that replica was still loading after a restart.
@@ -64,7 +64,7 @@ Two changes preceded that run, and neither was measured alone:
 
 **Tests.** `IndexHandoverTest`.
 
-**On real processes, at an eighth of the size.** The command above was not run again. Three nodes of 1,700 MiB had 774,000 chunks, 200 edits/s, `vector.index_cache_size=205MiB`, `vector.cache_threshold=30000` and
+**On real processes, at an eighth of the size.** The command above was not run again. Three nodes of 1,700 MiB had 774,000 chunks, 200 edits/s, `vector.index_cache_size=205MiB`, `vector.cache_threshold_chunks=30000` and
 `shard.max_chunks=520000`. There was one run of each build, on an overloaded machine:
 
 | | Before | After |
