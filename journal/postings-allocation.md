@@ -7,15 +7,16 @@ In [the production profile](where-the-time-goes.md), a keyword search allocated 
 
 ## Results
 
-The aim was a third of the cost. **Allocation fell to about a quarter, but CPU time by only about a fifth to a third.** No format or message changed.
+The aim was a third of the cost. **Allocation fell to about a quarter. CPU time fell by only a tenth to a quarter in a loop, and a gain in a node is not shown.** No format or message changed.
 
-| For an edit | Three nodes: KB before | After, two runs | Nine machines: µs at `72dd1221` | After the first two rows of the changes |
+| For an edit | Three nodes: KB before | After, two runs | Nine machines: µs at `72dd1221` | Two runs with only the first changes below |
 |---|---|---|---|---|
-| Keyword searches | 82 | 17; 16 | 227 | 161 |
-| Indexing | 40 | 8; 13 | 83 | 60 |
-| Writing and merging segments, vectors included | 54 | 17; 19 | 181 | 160 |
+| Keyword searches | 82 | 17; 16 | 227 | 161; 245 |
+| Indexing | 40 | 8; 13 | 83 | 60; 74 |
+| Writing and merging segments, vectors included | 54 | 17; 19 | 181 | 160; 156 |
 
-Each figure is one profile. Nine machines were offered 9,000 edits/s before and 14,000 after, with other changes between. The three nodes shared a busy host, so their CPU times are omitted.
+Each figure is one profile. Nine machines were offered 9,000 edits/s before and 14,000 and 12,000 after, with other changes between. In the last run, both text nodes of the
+largest workspace had little cache. Neither run had the new priorities of pages. The three nodes shared a busy host, so their CPU times are omitted.
 
 A loop on one thread imported 300,000 chunks in lognormal workspaces and 400,000 in one, and then made 140,000 edits, with a search for every eighth, on one `PostingsDatabase` with a section cache of 40 MiB.
 `96bf524d` and the new code ran side by side, three times, at a load average above 100. Reads came from the page cache.
