@@ -65,6 +65,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Overload and memory
 
+- [One admission control](admission-control.md), which replaces the next two
 - [Three times the capacity](overload.md)
 - [Floods, cold starts and limits](tenants.md)
 - [Admission by backlog](backlog-admission.md)

@@ -454,3 +454,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | `storage.memory` is 30 MiB instead of 27. A new timer changed the schedule, and it failed. Its indexes take 13 or 15.5 MB by the schedule, and the commit before that timer fails with 4 of 6 seeds | The assertions are the same, with more memory. It passes with 6 of 6 seeds, and 68 to 82% of the full codes still come from the disk. Second reader: pending |
 | `WriteBufferTest`, `BlobDatabaseTest`, `SimulatedStorage` | The tests pass the [new pools](storage-row-memory.md), with tails of 8 KiB instead of 16, and also read into a shared buffer. The simulator clears the caches by a call, instead of zeroing their memory | As strict; second reader: pending |
 | `AnalysisTest.cacheRetainsABoundedNumberOfTerms` | Now `cacheReturnsAllTermsOfWordsThatExceedItsEntries`. The [word cache](postings-allocation.md) is an array of a fixed size, so the test compares the terms of the same words, twice, instead of counting objects | Its mechanism was deleted. As strict; second reader: pending |
+| `FloodWindowTest`, `SearchThrottleTest`, `ThreadLoadTest` | Deleted with their classes. `AdmissionControlTest` checks [their replacement](admission-control.md) under pauses, a slowdown, an overload, a hot node and a silent one. `FloodSimulationTest`, `OverloadSimulationTest` and `NodeCapacitySimulationTest` are unchanged | Outdated; second reader: pending |
+| `UsageSketchTest` | It no longer checks the sum over all workspaces, which only the flood gate read | Outdated; second reader: pending |
+| `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter; second reader: pending |

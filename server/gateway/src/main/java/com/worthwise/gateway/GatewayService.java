@@ -58,10 +58,6 @@ public final class GatewayService implements RoleService, HttpHandler {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
-    /** Stands for the refusals of the HTTP server in the metrics. */
-    private static final ApiException SERVER_REFUSAL = ApiException.ofOverload(
-            RefusalSource.HTTP_SERVER, "the server has no memory or connection for the request");
-
     private final NodeContext context;
     private final Clock clock;
     private final Authenticator authenticator;
@@ -188,7 +184,7 @@ public final class GatewayService implements RoleService, HttpHandler {
             // It is not a request of the API, or has no valid key.
         }
         if (refusal.status() == ErrorCode.OVERLOADED.getStatus()) {
-            countError(route, SERVER_REFUSAL);
+            countError(route, ApiException.ofOverload(RefusalSource.HTTP_SERVER, "the server has refused the request"));
         }
     }
 

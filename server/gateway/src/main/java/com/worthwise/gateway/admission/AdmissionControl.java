@@ -28,9 +28,6 @@ public final class AdmissionControl {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionControl.class);
 
-    /** A flow with this many unanswered requests gets a queue of its own, whose limit starts here. */
-    private static final int BUSY_REQUEST_COUNT = 6;
-
     private static final int MAX_BUSY_FLOW_COUNT = 1024;
     private static final double MIN_PARTITION_LIMIT = 4;
     private static final double MIN_PARTITION_WRITE_LIMIT = 16;
@@ -157,7 +154,7 @@ public final class AdmissionControl {
             flow.requestCount++;
             flow.cost += cost;
             flow.partition = partitionsById.computeIfAbsent(partitionId, _ -> new Partition(nowNanos));
-            if (flow.queue == null && flow.requestCount > BUSY_REQUEST_COUNT) {
+            if (flow.queue == null && flow.requestCount > flow.key.kind().initialLimit) {
                 addFlowQueue(flow, nowNanos);
             }
             ticket = new Ticket(flow, cost, sequenceNumber++, nowNanos, listQueues(flow));
@@ -289,7 +286,7 @@ public final class AdmissionControl {
             flows.remove(idle.key);
         }
         AdmissionQueue queue = new AdmissionQueue(
-                new DelayLimit(BUSY_REQUEST_COUNT, 1, FLOW_PERIOD_NANOS, 4 * SAMPLE_COUNT, nowNanos),
+                new DelayLimit(flow.key.kind().initialLimit, 1, FLOW_PERIOD_NANOS, 4 * SAMPLE_COUNT, nowNanos),
                 RefusalSource.WORKSPACE_QUEUE,
                 "the workspace sends more requests of this kind than the cluster can serve in time",
                 nowNanos);
@@ -409,7 +406,10 @@ public final class AdmissionControl {
         Flow flow = ticket.flow;
         if (flow.queue != null) {
             flow.queue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
-            flow.queue.limit.recordConcurrency(ticket.earlierRequestCount, latencyNanos);
+            // The first writes of a burst share a round with the rest of it.
+            if (ticket.kind == RequestKind.READ || isInFlowQueue(ticket)) {
+                flow.queue.limit.recordConcurrency(ticket.earlierRequestCount, latencyNanos);
+            }
             if (Objects.requireNonNull(flow.partition).getQueue(ticket.kind).isOverloaded(nowNanos)) {
                 flow.queue.limit.markSaturated(nowNanos);
             }
@@ -459,7 +459,7 @@ public final class AdmissionControl {
                     ApiException.quoteInput(flow.key.workspaceId()),
                     flow.key.kind());
         } else if (!flooding && queue.isFlooded()) {
-            queue.endFlood(BUSY_REQUEST_COUNT, nowNanos);
+            queue.endFlood(flow.key.kind().initialLimit, nowNanos);
         }
     }
 

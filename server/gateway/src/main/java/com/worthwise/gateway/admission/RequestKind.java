@@ -4,16 +4,19 @@ import java.util.concurrent.TimeUnit;
 
 /** The kinds of request that are admitted separately, so that a workspace's flood of one does not delay its others. */
 public enum RequestKind {
-    READ(90, 1000, 3000),
-    PUT(120, 3000, 8000),
+    READ(6, 90, 1000, 3000),
+    PUT(16, 120, 3000, 8000),
     /** An import waits for its responses, so it can be slowed down without refusals. */
-    BATCH(120, 10_000, 20_000),
+    BATCH(16, 120, 10_000, 20_000),
     /** The patches without readers, and the puts of workspaces. */
-    UPDATE(120, 3000, 8000),
+    UPDATE(16, 120, 3000, 8000),
     /** Patches of readers, and small batches of only those, restrictions and deletes. */
-    RESTRICTION(120, 3000, 8000),
+    RESTRICTION(16, 120, 3000, 8000),
     /** Deletes, and small batches of only deletes. A flood of restrictions does not delay them. */
-    DELETE(120, 3000, 8000);
+    DELETE(16, 120, 3000, 8000);
+
+    /** A flow with more unanswered requests gets a queue of its own, whose limit starts here. Writes share rounds, so they get more. */
+    final int initialLimit;
 
     /** The median latency above the base latency at which a workspace's or a partition's limit falls. */
     final long targetDelayNanos;
@@ -24,7 +27,8 @@ public enum RequestKind {
     /** No request waits longer, unless it {@link #revokesAccess}. */
     final long maxWaitNanos;
 
-    RequestKind(long targetDelayMillis, long overloadWaitMillis, long maxWaitMillis) {
+    RequestKind(int initialLimit, long targetDelayMillis, long overloadWaitMillis, long maxWaitMillis) {
+        this.initialLimit = initialLimit;
         targetDelayNanos = TimeUnit.MILLISECONDS.toNanos(targetDelayMillis);
         overloadWaitNanos = TimeUnit.MILLISECONDS.toNanos(overloadWaitMillis);
         maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);

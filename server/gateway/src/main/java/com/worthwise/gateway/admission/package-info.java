@@ -16,14 +16,14 @@
  * <pre>
  * queue of              steered by                             target   first limit   lowest limit
  * a busy flow           its own requests, and the log's        90 ms    6             1
- *                       deferrals; reads, and writes           120 ms
+ *                       deferrals; reads, and writes           120 ms   16            1
  * a partition's writes  the same, for flows that are not busy  120 ms   none          16
  * a partition           the reads of flows that are not busy   90 ms    none          4
  * the gateway           their searches, at most 10 a second    45 ms    none          8
  *                       from each partition
  * </pre>
  *
- * <p>A flow is busy from its seventh unanswered request. It passes its own queue instead of that of the partition's writes, and its
+ * <p>A flow is busy once its unanswered requests exceed that first limit. It passes its own queue instead of that of the partition's writes, and its
  * latency steers no shared limit. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *
