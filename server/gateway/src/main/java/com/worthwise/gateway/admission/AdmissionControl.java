@@ -98,7 +98,7 @@ public final class AdmissionControl {
         }
     }
 
-    private static final class Partition {
+    static final class Partition {
         /** Steered by reads. Writes pass it too, because they use the same cores and disks. */
         final AdmissionQueue requests;
 

@@ -1,0 +1,58 @@
+# One admission control
+
+**Problem.** Sixteen mechanisms refused or delayed requests, and read each other's refusals as evidence. Above its capacity a cluster served less than at it, after seconds of waiting.
+[The design](../server/gateway/src/main/java/com/worthwise/gateway/admission/package-info.java) replaces the flood gate, the shedding on network threads, the throttles of puts, searches and
+starts, the deferred puts and the slots of log reads. Their 2,358 lines, counted with the pools and the embedder's queue, became about 1,850.
+
+## Measurements
+
+Three nodes of 1,214 MiB, the load generator and the embedder shared 10 cores of a machine with a load average near 100. The production profile without erasure, 1.5 million chunks, 25 s after a warm-up
+of 45 s. Each row is one run. **The new build also has that day's other speed work**, and no rate on these cores was shown to pass, so the share of the capacity is unknown. The former build missed the latency limits at 2,000 edits/s.
+
+| Offered | Build | Edits/s | Searches/s | Served searches: p50, p99 in ms | Refusals: p50, p99 | 503, `partial`, no connection | Searchable p99 |
+|---|---|---|---|---|---|---|---|
+| 3,600 edits/s | `96bf524d` | 841 | 411 | 2,343; 4,526 | 1,630; 4,821 | 4,944 | 22 s |
+| 3,600 | `8889c571` | 1,986 | 440 | 109; **921** | 43; **442** | 0 | 2.3 s |
+| 4,500 | `be0502e0` | 1,637 | 324 | 116; **866** | 19; **287** | 0 | 6.5 s |
+
+No delete or patch of readers was refused in these runs. **The targets of 200 ms for accepted searches and 100 ms for refusals are missed at p99.** The limit holds the median, and about 12 threads of each node still
+waited for a core. The tail was not traced. A development build served only 856 edits/s in a run in which the nodes got 5.5 of the cores, with stalls of 3 s.
+
+At 700 edits/s, one more workspace sent 1,000 hybrid searches with `top_k` 100 and 1,000 puts of 9 KB a second, from 11 s before the measurement. No request of the others was refused.
+
+| Build | Others' searches: p50, p99 in ms | Flood's searches served per second | Flood's refusals: p50, p99 |
+|---|---|---|---|
+| `96bf524d` | 32; 144 | 6 | 60; 131 |
+| `be0502e0` | 88; **452** | 87 | 64; 3,998 |
+| `8889c571` | 21; 59 | 57 | 1; 49 |
+
+The second build took requests that were refused for memory after their admission for completions, and raised its base latency with its limit. The third differs in both, and in a target of 120 ms instead of 200 for writes.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A queue at the node that does the work | Not built. A write's work at followers and stores cannot be refused there, and each refusal costs a round trip |
+| A node's own measure of its run queue, sent to the gateways | Not built. It needs no base latency, but misses disks and lagging stores, and depends on the threads |
+| Only a queue for each partition | Too fine, by calculation: nine gateways with 18 partitions run 162 searches at a limit of 1, and the cluster needs about 130 |
+| Only a queue for the gateway | A hot node would throttle everything, or nothing |
+| The same limit and queue for a flow, a partition and the gateway | Chosen |
+
+## What failed on the way
+
+The base latency was the hard part. Most of these showed in the model of `AdmissionControlTest`.
+
+- **Each gateway raised its base when its own decrease had no effect.** With several gateways none has, so the latency rose without bound. A base that decayed, and one raise in every 4 s, still drifted from 136 to 400 ms in 30 s.
+- **The shared queues took turns at refusing**, and each took its turn off for the end of the overload. A refusal now counts as an arrival at the later queues.
+- **On real processes, one of three gateways refused nothing**, while the others were at their lowest limit. It had learned its base before them. The controller now tells all gateways of an overload. Their shares still differ: they refused 24,000 to 72,000 requests in the run at 3,600.
+- **A step from 5 to 200 ms at 90% load caused refusals for as long as it lasted**, because each test of the limit built a backlog. A steady latency below the limit now becomes the base without a test.
+- **A flood was defined by its current throughput**, which the throttling lowers, so by reading a regular workspace could have stayed throttled. It is now compared with its earlier rate.
+- **A log that deferred every put looked like a silent one**, and the limit doubled to 2,400.
+- **A first limit of 6 writes** made a burst of 15 puts take six requests to the log instead of two.
+
+## Open
+
+- In the model, with pauses of 50 to 100 ms, accepted searches take about 200 ms at p99, and up to 500 ms for some seconds, because the hottest node is always busy.
+- A flood below twice a workspace's earlier rate is held only at the ordinary target. A flood over many workspaces is an ordinary overload.
+- Fairness is by time in the slots and by the size of bodies. The stores' work after an acknowledgment counts only once they lag.
+- The query embedder keeps its own queue and `SaturationDetector`, because bursts at an idle embedder must start at once.
