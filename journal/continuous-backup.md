@@ -15,7 +15,7 @@ The options below were compared by reasoning.
 
 The contract test found that SeaweedFS 4.18 returned an empty, complete listing when emptied directories preceded the first key. S3 keys therefore have one directory level.
 
-Not built: a shared budget for background I/O. [witness.md](witness.md) has the take-over, and the filling of a lost partition.
+Increments now come [from journals](backup-journals.md). Not built: a shared budget for background I/O. [witness.md](witness.md) has the take-over, and the filling of a lost partition.
 Manifests hold the top references of every chain, which is estimated at megabytes with thousands of shards.
 
 ## Measurements
