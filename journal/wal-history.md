@@ -37,7 +37,9 @@ The cores were saturated meanwhile. One run each, and the later build has other 
 | Previous rows read by its stores | 96,000 | 24 |
 
 Reading the WAL took 5 µs for an edit of the whole run, and building the late batches 13 with that. Both runs refused searches and writes while they were overloaded, and the bound on a replica's lag refused 250 puts.
-The catch-up after a kill was tested only in the simulator. The effect on the collector was not measured by itself.
+The effect on the collector was not measured by itself.
+
+On a small cluster with `raft.max_retained_bytes=1MiB`, a node was killed for 30 s under 650 edits/s. It then copied no state, its stores read no previous row, and `verify` found no difference.
 
 ## What went wrong
 
@@ -53,3 +55,7 @@ A follower that is behind an erasure, the disk bound, 5 minutes, or a restart of
 
 On nine machines at 14,000 edits/s, an entry had 6 operations and a node synced 260 times a second, although the gateways send 25 rounds. Workers spread a round's requests over its whole length, and each few made an entry.
 The interval between entries now grows with `BatchScale`, from 5 to 20 ms, and the WAL waits twice as long.
+
+On three nodes, the WAL's thread then took 51 µs for an edit instead of 81, and all stacks through `consensus` 207 instead of 288, with 28.7 KB instead of 32.5. **That is not the gain of this change by itself:**
+the later run had 1,600 edits/s instead of 2,000, busier cores, and the other changes of the same days. An entry still had 6.5 operations. On nine machines, leaders at 55% CPU still made entries of 5.
+Lower thresholds in `BatchScale` would enlarge those, for slower acks. An attempt to measure that failed, because other processes kept the cores above every threshold.
