@@ -172,7 +172,7 @@ class AdmissionControlTest {
     }
 
     private void startLoad(int rate, int seconds, IntFunction<Request> createRequest) {
-        scheduleArrival(0, rate, simulation.getNowNanos() + seconds * 1000 * MILLI, createRequest);
+        scheduleArrival(0, rate, simulation.getNowNanos() + seconds * 1000L * MILLI, createRequest);
     }
 
     private void scheduleArrival(int index, int rate, long endNanos, IntFunction<Request> createRequest) {
@@ -214,8 +214,8 @@ class AdmissionControlTest {
 
     private List<Outcome> select(int startSecond, int endSecond, Predicate<Request> filter) {
         return outcomes.stream()
-                .filter(outcome -> outcome.arrivalNanos() >= startSecond * 1000 * MILLI
-                        && outcome.arrivalNanos() < endSecond * 1000 * MILLI
+                .filter(outcome -> outcome.arrivalNanos() >= startSecond * 1000L * MILLI
+                        && outcome.arrivalNanos() < endSecond * 1000L * MILLI
                         && filter.test(outcome.request()))
                 .toList();
     }
