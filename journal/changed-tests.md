@@ -447,13 +447,13 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `ScriptTest.serviceUnitStartsANode*` | It also sends SIGHUP during the start | Stricter |
 | `StoredFormatTest`, `UpgradeTest` | The record of released formats is that of 0.2.0, and is compared with each format's newest version. The fixtures of 0.2.0 are new | As strict. Every earlier fixture remains |
 | `RecallMeasurement`, `Workload` | Two more families of keyword queries in large workspaces | Stricter. The former queries keep their own figure |
-| `TimeSlicesTest` | It expects the [new slices](thread-scheduling.md) of five kinds of threads, instead of 0.5 ms for a worker and the default for a background thread | Outdated. As strict; second reader: pending |
+| `TimeSlicesTest` | It expects the [new slices](thread-scheduling.md) of five kinds of threads, instead of 0.5 ms for a worker and the default for a background thread | Outdated. As strict: it requires an exact slice for each kind. Read by a second reader (a model) |
 | `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` | It sends the [new condition](bugs/client-resend-undoes-an-overwriting-restore.md), for three methods, and passes. Its former body is `sinksRedelivery*`, which is still expected to fail | Stricter; second reader: pending |
-| `WritePipelineTest` | Its comparison skips a put with `STORE_LAGGING` while [late work](erasure-cost.md) is reported, which only the new test does | As strict; second reader: pending |
-| `TextDeltaTest.warmUpRunsOneRound*`, `TestReplica` | They pass an entry's outcomes instead of decoded changes, as the listener now does | The assertions are the same. Second reader: pending |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | `storage.memory` is 30 MiB instead of 27. A new timer changed the schedule, and it failed. Its indexes take 13 or 15.5 MB by the schedule, and the commit before that timer fails with 4 of 6 seeds | The assertions are the same, with more memory. It passes with 6 of 6 seeds, and 68 to 82% of the full codes still come from the disk. Second reader: pending |
-| `WriteBufferTest`, `BlobDatabaseTest`, `SimulatedStorage` | The tests pass the [new pools](storage-row-memory.md), with tails of 8 KiB instead of 16, and also read into a shared buffer. The simulator clears the caches by a call, instead of zeroing their memory | As strict; second reader: pending |
-| `AnalysisTest.cacheRetainsABoundedNumberOfTerms` | Now `cacheReturnsAllTermsOfWordsThatExceedItsEntries`. The [word cache](postings-allocation.md) is an array of a fixed size, so the test compares the terms of the same words, twice, instead of counting objects | Its mechanism was deleted. As strict; second reader: pending |
-| `FloodWindowTest`, `SearchThrottleTest`, `ThreadLoadTest` | Deleted with their classes. `AdmissionControlTest` checks [their replacement](admission-control.md) under pauses, a slowdown, an overload, a hot node and a silent one. `FloodSimulationTest`, `OverloadSimulationTest` and `NodeCapacitySimulationTest` are unchanged | Outdated; second reader: pending |
-| `UsageSketchTest` | It no longer checks the sum over all workspaces, which only the flood gate read | Outdated; second reader: pending |
-| `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter; second reader: pending |
+| `WritePipelineTest` | Its comparison skips a put with `STORE_LAGGING` while [late work](erasure-cost.md) is reported, which only the new test does | As strict: no earlier test reports late work, so each still compares every put. Read by a second reader (a model) |
+| `TextDeltaTest.warmUpRunsOneRound*`, `TestReplica` | They pass an entry's outcomes instead of decoded changes, as the listener now does | As strict: the assertions are the same. Read by a second reader (a model) |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | `storage.memory` is 30 MiB instead of 27. A new timer changed the schedule, and it failed. Its indexes take 13 or 15.5 MB by the schedule, and the commit before that timer fails with 4 of 6 seeds | **Weaker** by 11% of memory, with the same assertions. The old test passed by its seed, according to its author. The new one still requires 128,000 reads from the disk, but no test covers 27 MiB. Read by a second reader (a model) |
+| `WriteBufferTest`, `BlobDatabaseTest`, `SimulatedStorage` | The tests pass the [new pools](storage-row-memory.md), with tails of 8 KiB instead of 16, and also read into a shared buffer. The simulator clears the caches by a call, instead of zeroing their memory | As strict: no assertion was removed. Read by a second reader (a model) |
+| `AnalysisTest.cacheRetainsABoundedNumberOfTerms` | Now `cacheReturnsAllTermsOfWordsThatExceedItsEntries`. The [word cache](postings-allocation.md) is an array of a fixed size, so the test compares the terms of the same words, twice, instead of counting objects | Outdated. Stricter: the array bounds the size, and the terms are now compared. Read by a second reader (a model) |
+| `FloodWindowTest`, `SearchThrottleTest`, `ThreadLoadTest` | Deleted with their classes. `AdmissionControlTest` checks [their replacement](admission-control.md) under pauses, a slowdown, an overload, a hot node and a silent one. `FloodSimulationTest`, `OverloadSimulationTest` and `NodeCapacitySimulationTest` are unchanged | Outdated. The new test covers a pause, a slow cluster, an overload and its end. Nothing replaces the cases of a saturated network thread, which its model lacks. Read by a second reader (a model) |
+| `UsageSketchTest` | It no longer checks the sum over all workspaces, which only the flood gate read | Outdated: the sum is gone, and the other assertions remain. Read by a second reader (a model) |
+| `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter: the workload and the former assertion are unchanged. Read by a second reader (a model) |
