@@ -71,7 +71,7 @@ class BackupPaceSimulationTest {
     void slowFullCopyNeitherDelaysAnErasureNorShowsAnEarlierFailure() {
         BackupCluster source = new BackupCluster(
                 1, "all=1", bucket, "log.initial_partition_count", "1", "backup.max_bytes_per_second", "16KiB");
-        IntStream.range(0, 12)
+        IntStream.range(0, 48)
                 .forEach(index -> source.putDocument(
                         "notes",
                         "large-" + index,
@@ -99,9 +99,11 @@ class BackupPaceSimulationTest {
 
         source.requireOutcome("succeeded", "compactions", Map.of());
 
+        // Long enough for a manifest, if the erasure had waited for the end of the copy.
+        source.cluster.waitFor(Duration.ofSeconds(30));
         assertThat(source.getStatus().state()).isEqualTo("starting");
         assertThat(listPathsWithSecret(source)).isEmpty();
-        source.cluster.waitFor(Duration.ofMinutes(10));
+        source.cluster.waitFor(Duration.ofMinutes(30));
         requireWholeRestore(source);
     }
 
