@@ -7,7 +7,7 @@ starts, the deferred puts and the slots of log reads. Their 2,358 lines, counted
 ## Measurements
 
 Three nodes of 1,214 MiB, the load generator and the embedder shared 10 cores of a machine with a load average near 100. The production profile without erasure, 1.5 million chunks, 25 s after a warm-up
-of 45 s. Each row is one run. **The new build also has that day's other speed work**, and no rate on these cores was shown to pass, so the share of the capacity is unknown. The former build missed the latency limits at 2,000 edits/s.
+of 45 s. Each row is one run. **The new build also has that day's other speed work**, and its capacity on these cores was not found: 1,300 edits/s met the latency limits (search p99 45 ms, on a quieter machine) without any refusal, the cold start included. The former build missed the latency limits at 2,000 edits/s.
 
 | Offered | Build | Edits/s | Searches/s | Served searches: p50, p99 in ms | Refusals: p50, p99 | 503, `partial`, no connection | Searchable p99 |
 |---|---|---|---|---|---|---|---|
