@@ -56,3 +56,6 @@ The base latency was the hard part. Most of these showed in the model of `Admiss
 - A flood below twice a workspace's earlier rate is held only at the ordinary target. A flood over many workspaces is an ordinary overload.
 - Fairness is by time in the slots and by the size of bodies. The stores' work after an acknowledgment counts only once they lag.
 - The query embedder keeps its own queue and `SaturationDetector`, because bursts at an idle embedder must start at once.
+- In two runs of a flood at twice the query embedder's rate, 19 and 0 of the others' 600 searches failed, the first on a busier machine, with a p99 of 1.9 and 1.5 s. Counting the embedding in the flow's latency gave
+  0 and 1.0 s, but refused a busy workspace at a slow embedder with capacity (`QueryFloodSimulationTest`), so it was not kept.
+- A flood of 27,000 patches of readers waited up to 24 s in its own queue, and 3% got 429 from the memory of their pool.
