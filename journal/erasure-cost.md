@@ -42,4 +42,7 @@ An increment is late once its reads have taken 20 s. Uploads do not count, so a 
 While either is late, and the node's own load saturates it, the partitions that it leads refuse every second put. The condition on the load ends the refusals as soon as the work has idle cores, and prevents them when another
 program or a slow disk is the cause. A node cannot refuse the puts of partitions that others lead, so this helps little if only one node of many is late.
 
-Three nodes that were offered 3.3 times what they served, with `erasure.max_delay=120s`, completed nine passes in three minutes, and none was overdue in a sample. They never reached the refusal, which only unit tests show.
+Three nodes that were offered 3.3 times what they served, with `erasure.max_delay=120s`, completed nine passes in three minutes, and none was overdue in a sample. They never reached the refusal.
+
+**On nine machines the deadline was still missed.** After an import and ageing at saturation and four minutes of downtime, two nodes were 145 s overdue with a delay of 1,294 s, and moves of text shards blocked their passes.
+While the first passes after that restart ran, erasure took 543 µs for an edit at 11,000 edits/s. In five minutes at 33,000 edits/s, one node refused 2,651 puts for late work, and none was overdue at the end.
