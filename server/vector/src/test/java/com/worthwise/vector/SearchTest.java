@@ -275,7 +275,8 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersFullCodes() {
-        // The indexes take 13 or 15.5 MB, depending on the seed. Two thirds of the full codes or more are read from the disk.
+        // The indexes take 13 or 15.5 MB, depending on the seed. Two thirds of the full codes or more are read from the
+        // disk.
         TestReplica replica = searchTwoLargeWorkspaces("30MiB", 1500, 220);
 
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
