@@ -28,6 +28,11 @@ At 700 edits/s, one more workspace sent 1,000 hybrid searches with `top_k` 100 a
 
 The second build took requests that were refused for memory after their admission for completions, and raised its base latency with its limit. The third differs in both, and in a target of 120 ms instead of 200 for writes.
 
+## Nine machines
+
+One run of 300 s at 33,000 edits/s, three times a rate that had no errors, served 15,802. Served searches took 97 ms at p50 and **786** at p99, and refusals 52 and **1,019**. No revocation was refused, but
+[19,840 writes timed out](bugs/deletes-wait-behind-their-own-limit.md). The gateways' limits ended between 9 and 1,679, and they refused from 103,000 to 1,242,000 requests each.
+
 ## Options
 
 | Option | Outcome |

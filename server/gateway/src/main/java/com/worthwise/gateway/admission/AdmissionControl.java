@@ -419,6 +419,11 @@ public final class AdmissionControl {
                     flow.queue,
                     flow.queue.isFlooded() ? FLOOD_TARGET_NANOS : factor * ticket.kind.targetDelayNanos,
                     nowNanos);
+            if (ticket.kind.revokesAccess() && !flow.queue.isFlooded()) {
+                // The queue refuses nothing, so it would grow for as long as the overload of others keeps the latency
+                // high.
+                flow.queue.limit.raiseLimit(ticket.kind.initialLimit);
+            }
             return;
         }
         if (ticket.cost > 1 || ticket.kind == RequestKind.BATCH) {

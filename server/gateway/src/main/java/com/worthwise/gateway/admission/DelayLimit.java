@@ -143,6 +143,10 @@ final class DelayLimit {
         startPeriod(nowNanos);
     }
 
+    void raiseLimit(double lowestLimit) {
+        limit = Math.max(limit, lowestLimit);
+    }
+
     void markSaturated(long nowNanos) {
         saturationEndNanos = nowNanos + CONGESTION_NANOS;
     }

@@ -27,7 +27,8 @@
  * latency steers no shared limit. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *
- * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them. The shared queues start the request
+ * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them, and whose limit stays at 16 or more
+ * unless they are a flood. The shared queues start the request
  * whose flow has the least unanswered work first, so workspaces get equal time in the slots, and a slow request costs more than a fast
  * one.
  *

@@ -123,6 +123,18 @@ class AdmissionControlTest {
     }
 
     @Test
+    void overloadOfOthersDoesNotQueueTheRegularDeletesOfALargeWorkspace() {
+        startLoad(3 * CAPACITY, 40, this::createRequest);
+        startLoad(240, 40, _ -> new Request("large", 0, RequestKind.DELETE, WRITE_WORK_NANOS / 4));
+        extraLatencyNanos = 200 * MILLI;
+        simulation.runFor(Duration.ofSeconds(60));
+
+        List<Outcome> deletes = select(15, 40, request -> request.workspaceId().equals("large"));
+        assertThat(deletes).hasSizeGreaterThan(5000).allMatch(Outcome::served);
+        assertThat(computePercentile(deletes, 99)).isLessThan(2000);
+    }
+
+    @Test
     void pauseOfTwoSecondsRefusesNothing() {
         startLoad(CAPACITY / 2, 30, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
