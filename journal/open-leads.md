@@ -15,6 +15,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
+- With a backup, `compact` once took 41 s instead of 5 s on a cluster without writes. It may have waited its 30 s for the export of a [journal](backup-journals.md).
 - The cause of the known issue in the recall cases of `RealEmbedderTest` is unconfirmed. The model truncates, so the cluster embeds long chunks
   in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).

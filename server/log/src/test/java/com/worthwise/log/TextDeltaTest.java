@@ -112,6 +112,23 @@ final class TextDeltaTest {
     }
 
     @Test
+    void slowErasureDoesNotRestoreWhatAConcurrentOneHasErased() {
+        replica.write(Operations.createPut(KEY, BASE + " secret first"));
+        replica.write(encodePut(BASE + " secret second"));
+        BaseTextEraser.Step slowStep = prepareErasure();
+        assertThat(slowStep.replacements()).hasSize(1);
+        replica.write(encodePut(BASE + " public second"));
+        new BaseTextEraser(replica.database).commitStep(prepareErasure());
+
+        new BaseTextEraser(replica.database).commitStep(slowStep);
+
+        assertThat(Operations.decodeText(replica.state.readStoredText(KEY).page()))
+                .contains("a".repeat(100))
+                .doesNotContain("secret");
+        assertThat(readText()).isEqualTo(BASE + " public second");
+    }
+
+    @Test
     void erasureDoesNotRestoreABaseThatWasReplacedMeanwhile() {
         replica.write(encodePut(BASE + " edit"));
         BaseTextEraser.Step step = prepareErasure();

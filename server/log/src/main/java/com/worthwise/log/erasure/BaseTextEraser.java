@@ -41,8 +41,8 @@ public final class BaseTextEraser {
             List<ByteString> tombstoneKeys,
             @Nullable ByteString nextKey) implements ErasureStep {}
 
-    /** A base text without its unused text. */
-    public record Replacement(ByteString documentKey, long baseVersion, ByteString basePage) {}
+    /** A base text without the text that {@code textVersion} does not use. */
+    public record Replacement(ByteString documentKey, long baseVersion, long textVersion, ByteString basePage) {}
 
     private record Candidate(ByteString key, DocumentRow row) {}
 
@@ -113,7 +113,11 @@ public final class BaseTextEraser {
             ByteString stored = pages.get(index);
             ByteString erased = stored == null ? null : eraseUnusedText(candidate.row(), stored);
             if (erased != null && !erased.equals(stored)) {
-                replacements.add(new Replacement(candidate.key(), Changes.getBaseVersion(candidate.row()), erased));
+                replacements.add(new Replacement(
+                        candidate.key(),
+                        Changes.getBaseVersion(candidate.row()),
+                        candidate.row().getTextVersion(),
+                        erased));
                 addedBytes += erased.size();
             }
         }
@@ -138,7 +142,11 @@ public final class BaseTextEraser {
             byte[] key = replacement.documentKey().toByteArray();
             DocumentRow row = LogTables.decodeDocument(database.getValue(LogTables.ROWS, key));
             if (Changes.getBaseVersion(row) == replacement.baseVersion()) {
-                batch.put(LogTables.TEXTS, key, replacement.basePage().toByteArray());
+                // A concurrent pass can have erased what a later delta has dropped, which must not return.
+                ByteString page = row.getTextVersion() == replacement.textVersion()
+                        ? replacement.basePage()
+                        : eraseUnusedText(row, replacement.basePage());
+                batch.put(LogTables.TEXTS, key, page.toByteArray());
             }
         }
         for (ByteString tombstoneKey : step.tombstoneKeys()) {

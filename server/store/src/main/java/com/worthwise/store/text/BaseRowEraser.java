@@ -45,6 +45,7 @@ final class BaseRowEraser {
     }
 
     private void prepareStep(byte[] startKey) {
+        long readVersion = replica.getAppliedVersion();
         List<Replacement> replacements = new ArrayList<>();
         List<byte[]> textKeys = new ArrayList<>();
         byte[] rowStart = new byte[TextLayout.METADATA_OFFSET];
@@ -74,7 +75,7 @@ final class BaseRowEraser {
             prepareDocuments(snapshot, textKeys, replacements);
         }
         byte[] endKey = nextKey;
-        replica.getLoop().execute(() -> commitStep(replacements, endKey));
+        replica.getLoop().execute(() -> commitStep(replacements, readVersion, endKey));
     }
 
     /** Empties {@code textKeys}, the keys of each document's base and delta. Returns the bytes that it has added to {@code replacements}. */
@@ -101,7 +102,8 @@ final class BaseRowEraser {
         return addedBytes;
     }
 
-    private void commitStep(List<Replacement> replacements, byte @Nullable [] nextKey) {
+    /** {@code replacements} were read when the replica had applied at least {@code readVersion}. */
+    private void commitStep(List<Replacement> replacements, long readVersion, byte @Nullable [] nextKey) {
         Database database = replica.getDatabase();
         WriteBatch batch = new WriteBatch();
         for (Replacement replacement : replacements) {
@@ -110,7 +112,14 @@ final class BaseRowEraser {
             if (documentRow != null
                     && TextLayout.parseRow(documentRow).baseVersion()
                             == replacement.base().baseVersion()) {
-                BaseRows.putBase(batch, key, replacement.base(), replacement.blockCount());
+                // A concurrent pass can have erased what a later delta has dropped, which must not return.
+                TextRow laterDelta = DocumentRows.getVersion(documentRow) > readVersion
+                        ? BaseRows.findRow(database, TextDeltas.createRowKey(key))
+                        : null;
+                TextRow base = laterDelta == null
+                        ? replacement.base()
+                        : replacement.base().eraseUnusedText(laterDelta);
+                BaseRows.putBase(batch, key, base, replacement.blockCount());
             }
         }
         if (!batch.getMutations().isEmpty()) {
