@@ -162,7 +162,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The production profile](production-profile.md)
 - [Steering by the scale model](scale-model.md)
 - [The scale model on nine machines](nine-machines.md)
-- [Where the time goes](where-the-time-goes.md)
+- [Where the time goes](where-the-time-goes.md), and [after the work on an edit's cost](where-the-time-goes-after.md)
+- [The collector at the peak](collector-at-the-peak.md)
 - [Bottlenecks on separate machines](cluster-bottlenecks.md)
 - [One hundred nodes on one machine](hundred-nodes.md)
 - [The replicas of a real machine, and what would limit 10 billion chunks](density.md)

@@ -448,7 +448,7 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `StoredFormatTest`, `UpgradeTest` | The record of released formats is that of 0.2.0, and is compared with each format's newest version. The fixtures of 0.2.0 are new | As strict. Every earlier fixture remains |
 | `RecallMeasurement`, `Workload` | Two more families of keyword queries in large workspaces | Stricter. The former queries keep their own figure |
 | `TimeSlicesTest` | It expects the [new slices](thread-scheduling.md) of five kinds of threads, instead of 0.5 ms for a worker and the default for a background thread | Outdated. As strict: it requires an exact slice for each kind. Read by a second reader (a model) |
-| `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` | It sends the [new condition](bugs/client-resend-undoes-an-overwriting-restore.md), for three methods, and passes. Its former body is `sinksRedelivery*`, which is still expected to fail | Stricter; second reader: pending |
+| `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` | It sends the [new condition](bugs/client-resend-undoes-an-overwriting-restore.md), for three methods, and passes. Its former body is `sinksRedelivery*`, which is still expected to fail | Stricter, by a second reader (a model) |
 | `WritePipelineTest` | Its comparison skips a put with `STORE_LAGGING` while [late work](erasure-cost.md) is reported, which only the new test does | As strict: no earlier test reports late work, so each still compares every put. Read by a second reader (a model) |
 | `TextDeltaTest.warmUpRunsOneRound*`, `TestReplica` | They pass an entry's outcomes instead of decoded changes, as the listener now does | As strict: the assertions are the same. Read by a second reader (a model) |
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | `storage.memory` is 30 MiB instead of 27. A new timer changed the schedule, and it failed. Its indexes take 13 or 15.5 MB by the schedule, and the commit before that timer fails with 4 of 6 seeds | **Weaker** by 11% of memory, with the same assertions. The old test passed by its seed, according to its author. The new one still requires 128,000 reads from the disk, but no test covers 27 MiB. Read by a second reader (a model) |

@@ -127,5 +127,5 @@ stores alone, but even [their roofline](search-path.md#roofline) saves only abou
 
 ## After the changes
 
-At `2ff91d90`, three pinned pairs with another seed gave 1,395, 1,388 and 1,441 µs against 1,392, 1,380 and 1,281 ([all figures](../docs/performance.md#three-nodes-under-the-memory-limit)).
+At `2ff91d90`, three pinned pairs with another seed gave 1,395, 1,388 and 1,441 µs against 1,392, 1,380 and 1,281.
 The old build was itself 10% more expensive on that host than above. The gains of [postings](postings-cost.md), [writes](write-cost.md) and [pacing](load-pacing.md) together about restored the old cost, as estimated.

@@ -38,7 +38,7 @@ A late pull misses `RecentVectors`, and read one workspace at a time. Up to 64 w
 
 ## Memory for the cache beside a large index
 
-On nine machines the largest index took 281 to 321 MB, and left 6 to 10 MB to its nodes' cache of vectors and postings. A manual split lowered the CPU for an edit from 3,541 to 2,819 µs, and the reads from 12.7 to 9.0.
+On nine machines the largest index took 281 to 321 MB, and left 6 to 10 MB to its nodes' cache of vectors and postings. After a manual split, an edit took 2,819 µs instead of 3,541, and 9.0 reads instead of 12.7. Only the first run probably had an erasure pass, so that overstates the gain.
 So a node with several roles reports two thirds of its memory for codes as `preferred_index_bytes`. The planner splits and moves shards by that while the cluster's indexes need at most 60% of the sum. Only the planner's tests cover it.
 
 A smaller index was rejected by estimate: without its residual plane or its secondary lists, a search reads or scans several times as much.
