@@ -167,6 +167,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Bottlenecks on separate machines](cluster-bottlenecks.md)
 - [One hundred nodes on one machine](hundred-nodes.md)
 - [The replicas of a real machine, and what would limit 10 billion chunks](density.md)
+- [The three failures at full size, and growth](full-size-runs.md)
 - [Comparing with PostgreSQL and OpenSearch](peer-comparison.md)
 
 ## Tests and checks

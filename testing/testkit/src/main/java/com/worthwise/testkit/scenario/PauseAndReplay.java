@@ -34,10 +34,11 @@ final class PauseAndReplay implements Scenario {
     @Override
     public void runScenario(ScenarioRun run) {
         List<String> workspaceIds = run.createWorkspaceIds("team", 20);
+        String pausedWorkspaceId = run.options.bulkChunkCount > 0 ? startLargeWorkspace(run) : workspaceIds.getFirst();
         run.createLoad(workspaceIds, ScenarioRun.createReferenceShape(run.getWriteRate(300), 0.001), 300)
                 .startTraffic();
         for (String store : List.of("text", "metadata", "vector")) {
-            ClusterStatus.Shard shard = run.getStatus(workspaceIds.getFirst()).shards().stream()
+            ClusterStatus.Shard shard = run.getStatus(pausedWorkspaceId).shards().stream()
                     .filter(candidate -> candidate.store().equals(store))
                     .findFirst()
                     .orElseThrow();
@@ -47,6 +48,22 @@ final class PauseAndReplay implements Scenario {
                     Objects.requireNonNullElse(
                             shard.leader(), shard.replicas().getFirst().node()));
         }
+    }
+
+    /** Imports a workspace of {@code --bulk-chunks} chunks, starts checked traffic on it, and returns its ID. */
+    private static String startLargeWorkspace(ScenarioRun run) {
+        String workspaceId = run.createWorkspaceId("large");
+        BulkPages pages = new BulkPages(run, workspaceId, 4);
+        pages.putPages(0, pages.countPagesFor(run.options.bulkChunkCount), 0).join();
+        pages.waitUntilSearchable();
+        run.recordFigure("chunk_count", pages.readStoredChunkCount());
+        run.createLoad(
+                        List.of(workspaceId),
+                        ScenarioRun.createReferenceShape(run.getWriteRate(300), 0)
+                                .withoutExactSearches(),
+                        2000)
+                .startTraffic();
+        return workspaceId;
     }
 
     private static void pauseNode(ScenarioRun run, String store, String node) {

@@ -35,6 +35,13 @@ final class ScenarioOptions {
     int paragraphBytes = 800;
 
     @Option(
+            names = "--bulk-chunks",
+            paramLabel = "N",
+            description =
+                    "For pause-and-replay: first import a workspace of N chunks, which then takes edits and searches too. Default: 0.")
+    int bulkChunkCount;
+
+    @Option(
             names = "--workspace",
             paramLabel = "ID",
             description =
