@@ -457,3 +457,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `FloodWindowTest`, `SearchThrottleTest`, `ThreadLoadTest` | Deleted with their classes. `AdmissionControlTest` checks [their replacement](admission-control.md) under pauses, a slowdown, an overload, a hot node and a silent one. `FloodSimulationTest`, `OverloadSimulationTest` and `NodeCapacitySimulationTest` are unchanged | Outdated. The new test covers a pause, a slow cluster, an overload and its end. Nothing replaces the cases of a saturated network thread, which its model lacks. Read by a second reader (a model) |
 | `UsageSketchTest` | It no longer checks the sum over all workspaces, which only the flood gate read | Outdated: the sum is gone, and the other assertions remain. Read by a second reader (a model) |
 | `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter: the workload and the former assertion are unchanged. Read by a second reader (a model) |
+| `WriteSimulationTest.sinksRedeliveryDoesNotUndoAnOverwritingRestore` | It sends the sink's [new field](bugs/client-resend-undoes-an-overwriting-restore.md#the-sink), has four more cases, and passes. `SinkTaskTest` repeats it with the real task | Second reader: pending |

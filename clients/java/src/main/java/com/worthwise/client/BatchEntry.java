@@ -28,8 +28,10 @@ final class BatchEntry {
     /** An attempt without a response can still change the document, at any later time. */
     boolean mayApplyLater;
 
-    /** The caller has chosen the deleted version, and handles each refusal itself. The overwritten version is not sent. */
+    /** The caller has chosen the deleted version, and handles each refusal itself. */
     boolean returnsRefusals;
+
+    boolean omitsOverwrittenVersion;
 
     DeletedVersions.@Nullable Conditions conditions;
 

@@ -5,6 +5,7 @@ import com.worthwise.client.ApiRequest.Effect;
 import com.worthwise.client.BatchEntry.DocumentKey;
 import com.worthwise.client.DeletedVersions.Conditions;
 import com.worthwise.client.model.BatchResult;
+import com.worthwise.client.model.FeedOperation;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.WriteOperation;
@@ -21,7 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides operations into batch requests, sends those in order, and resends the operations for which that is safe. */
@@ -32,8 +34,11 @@ final class BatchWriter {
 
     record PinnedOperation(@JsonUnwrapped WriteOperation operation, long ifDeletedVersion) {}
 
+    record TimedOperation(@JsonUnwrapped WriteOperation operation, long sourceTimeMs) {}
+
     private final GatewayPool gateways;
     private final BatchSizeLimit sizeLimit;
+    private volatile boolean recordsOverwrites;
 
     BatchWriter(GatewayPool gateways) {
         this.gateways = gateways;
@@ -41,15 +46,52 @@ final class BatchWriter {
     }
 
     List<BatchResult> writeOperations(List<WriteOperation> operations) {
-        return writeEntries(operations.stream().map(BatchWriter::createEntry).iterator());
+        return writeEntries(operations.stream()
+                .map(operation -> createEntry(operation, operation))
+                .iterator());
     }
 
-    List<BatchResult> tryOperations(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion) {
+    /**
+     * A gateway of release 0.2.0 refuses the field {@code source_time_ms}. So the operations have the stricter
+     * {@code max_overwritten_version} 0 instead, until that fails one, which shows that the cluster knows the field.
+     */
+    List<BatchResult> tryOperations(List<FeedOperation> operations) {
+        if (recordsOverwrites) {
+            return tryOperations(operations, true);
+        }
+        List<BatchResult> results = new ArrayList<>(tryOperations(operations, false));
+        Set<DocumentKey> overwrittenKeys = IntStream.range(0, operations.size())
+                .filter(index -> DeletedVersions.DOCUMENT_OVERWRITTEN.equals(
+                        results.get(index).code()))
+                .mapToObj(index -> createKey(operations.get(index).operation()))
+                .collect(Collectors.toSet());
+        if (!overwrittenKeys.isEmpty()) {
+            recordsOverwrites = true;
+            List<Integer> indexes = IntStream.range(0, operations.size())
+                    .filter(index -> !results.get(index).isAcknowledged()
+                            && overwrittenKeys.contains(
+                                    createKey(operations.get(index).operation())))
+                    .boxed()
+                    .toList();
+            Iterator<BatchResult> resends = tryOperations(
+                            indexes.stream().map(operations::get).toList(), true)
+                    .iterator();
+            indexes.forEach(index -> results.set(index, resends.next()));
+        }
+        return results;
+    }
+
+    private List<BatchResult> tryOperations(List<FeedOperation> operations, boolean sendsSourceTimes) {
         return writeEntries(operations.stream()
-                .map(operation -> {
-                    BatchEntry entry = createEntry(operation);
+                .map(fed -> {
+                    BatchEntry entry = createEntry(
+                            fed.operation(),
+                            sendsSourceTimes && fed.sourceTimeMs() != null
+                                    ? new TimedOperation(fed.operation(), fed.sourceTimeMs())
+                                    : fed.operation());
                     entry.returnsRefusals = true;
-                    entry.conditions = new Conditions(getDeletedVersion.applyAsLong(operation.workspaceId()), 0);
+                    entry.omitsOverwrittenVersion = sendsSourceTimes;
+                    entry.conditions = new Conditions(fed.ifDeletedVersion(), 0);
                     return entry;
                 })
                 .iterator());
@@ -58,10 +100,7 @@ final class BatchWriter {
     List<BatchResult> writeOperations(List<WriteOperation> operations, long ifDeletedVersion) {
         return writeEntries(operations.stream()
                 .map(operation -> new BatchEntry(
-                        new DocumentKey(operation.workspaceId(), operation.documentId()),
-                        new PinnedOperation(operation, ifDeletedVersion),
-                        false,
-                        false))
+                        createKey(operation), new PinnedOperation(operation, ifDeletedVersion), false, false))
                 .iterator());
     }
 
@@ -77,12 +116,12 @@ final class BatchWriter {
                 .iterator());
     }
 
-    private static BatchEntry createEntry(WriteOperation operation) {
-        return new BatchEntry(
-                new DocumentKey(operation.workspaceId(), operation.documentId()),
-                operation,
-                operation.isIdempotent(),
-                operation.storesSourceVersion());
+    private static BatchEntry createEntry(WriteOperation operation, Object body) {
+        return new BatchEntry(createKey(operation), body, operation.isIdempotent(), operation.storesSourceVersion());
+    }
+
+    private static DocumentKey createKey(WriteOperation operation) {
+        return new DocumentKey(operation.workspaceId(), operation.documentId());
     }
 
     private List<BatchResult> writeEntries(Iterator<BatchEntry> entries) {
@@ -245,7 +284,7 @@ final class BatchWriter {
         body.write('}');
         ApiRequest request =
                 new ApiRequest("POST", "/v1/batch", body.toByteArray(), null, classifyBatch(entries), Duration.ZERO);
-        return entries.stream().anyMatch(entry -> entry.conditions != null && !entry.returnsRefusals)
+        return entries.stream().anyMatch(entry -> entry.conditions != null && !entry.omitsOverwrittenVersion)
                 ? request.withMaxOverwrittenVersion(0)
                 : request;
     }

@@ -9,6 +9,7 @@ import com.worthwise.client.model.Document;
 import com.worthwise.client.model.DocumentPage;
 import com.worthwise.client.model.DocumentRecord;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.FeedOperation;
 import com.worthwise.client.model.RecordListing;
 import com.worthwise.client.model.RestoreOperation;
 import com.worthwise.client.model.SearchRequest;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client. Failed requests throw {@link WorthwiseException}. */
@@ -123,11 +123,9 @@ public final class WorthwiseClient implements AutoCloseable {
     /**
      * For a caller that schedules its own retries. Unlike {@link #writeBatch(List)}, it returns a 429 or 412 at once, and resends
      * only a request that failed as a whole with 5xx or got no response.
-     *
-     * @param getDeletedVersion returns the {@code if_deleted_version} for a workspace ID
      */
-    public List<BatchResult> tryWriteBatch(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion) {
-        return batchWriter.tryOperations(operations, getDeletedVersion);
+    public List<BatchResult> tryWriteBatch(List<FeedOperation> operations) {
+        return batchWriter.tryOperations(operations);
     }
 
     /**

@@ -206,10 +206,11 @@ final class ChangeFeed {
             return null;
         }
         if (outcome.verdict() == Verdict.WORKSPACE_DELETED || outcome.verdict() == Verdict.ERASED) {
-            LOGGER.info(
-                    "skipping {}, because its workspace {}",
+            LOGGER.warn(
+                    "skipping {} in workspaceId={}: {}",
                     PageChange.describeRecord(change.origin().record()),
-                    outcome.verdict() == Verdict.ERASED ? "was deleted or restored after it" : "is deleted");
+                    change.page().workspaceId(),
+                    outcome.cause());
         }
         if (outcome.verdict() == Verdict.WORKSPACE_DELETED) {
             // After a reopening, a replay of this record would apply.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.FeedOperation;
 import com.worthwise.client.model.Problem;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.launcher.ClusterFile;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -304,7 +304,9 @@ final class SinkSimulation implements AutoCloseable {
     }
 
     /** The client's own retries hide the real cluster's transient errors, so a seed decides every result. */
-    private List<BatchResult> sendBatch(List<WriteOperation> operations, ToLongFunction<String> getDeletedVersion) {
+    private List<BatchResult> sendBatch(List<FeedOperation> feedOperations) {
+        List<WriteOperation> operations =
+                feedOperations.stream().map(FeedOperation::operation).toList();
         List<Fault> faults = operations.stream().map(this::selectFault).toList();
         List<Boolean> forwarded = faults.stream()
                 .map(fault -> fault == Fault.NONE || (fault == Fault.LOST_RESPONSE && random.nextBoolean()))
@@ -316,8 +318,7 @@ final class SinkSimulation implements AutoCloseable {
                 .iterator();
         List<BatchResult> injected = new ArrayList<>();
         for (int index = 0; index < operations.size(); index++) {
-            assertThat(getDeletedVersion.applyAsLong(operations.get(index).workspaceId()))
-                    .isZero();
+            assertThat(feedOperations.get(index).ifDeletedVersion()).isZero();
             BatchResult result = forwarded.get(index) ? results.next() : null;
             if (result == null) {
                 unforwardedOperations.add(operations.get(index));

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.worthwise.client.WorthwiseClient;
+import com.worthwise.client.model.BatchResult;
 import com.worthwise.client.model.Document;
+import com.worthwise.client.model.DocumentRecord;
+import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
@@ -232,6 +235,55 @@ class SinkTaskTest {
         assertThat(findCommittedOffset()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void redeliveryDoesNotUndoAnOverwritingRestore(boolean restoresSourceVersion) {
+        List<SinkRecord> records = Stream.of(createRow(1, ANN), createRow(3, PUBLIC), createRow(5, PUBLIC))
+                .map(row -> createEvent("c", null, row))
+                .toList();
+        putRecords(records);
+        overwritePage(ANN, restoresSourceVersion ? Long.valueOf(2) : null);
+        Document expected = readPage();
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            restartTask();
+            putRecords(records.subList(0, 2));
+            putRecords(records.subList(2, 3));
+            waitInEndedPartition(40);
+            assertThat(readPage()).isEqualTo(expected);
+            assertThat(findCommittedOffset()).isEqualTo(3);
+        }
+
+        // The source committed this before the restore too, but it has never applied.
+        putRows(createRow(7, PUBLIC));
+        assertThat(readPage().text()).isEqualTo("text 7");
+    }
+
+    @Test
+    void restoredSourceReusesTheVersionsThatARestoreUndid() {
+        putRows(createRow(5, PUBLIC));
+        overwritePage(ANN, 1L);
+        now = Instant.now().plusSeconds(60);
+
+        putRows(createRow(3, PUBLIC));
+
+        assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("text 3", PUBLIC);
+    }
+
+    @Test
+    void undoneRecordsStillRestrictAndDeleteTheirPage() {
+        SinkRecord restriction = createEvent("c", null, createRow(3, ANN));
+        SinkRecord delete = createEvent("d", createRow(3, ANN), null);
+        putRecords(List.of(restriction, delete));
+        overwritePage(PUBLIC, 1L);
+
+        restartTask();
+        putRecords(List.of(restriction));
+        assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("restored", ANN);
+        putRecords(List.of(delete));
+        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+    }
+
     @Test
     void replayWithOtherFieldsKeepsThePagePublic() {
         hasDeadLetterQueue = true;
@@ -390,6 +442,13 @@ class SinkTaskTest {
         assertThatThrownBy(this::putRows).hasMessageContaining("exactly one of worthwise.readers.field and");
         properties.put("worthwise.reader.field", "readers");
         assertThatThrownBy(this::putRows).hasMessageContaining("unknown property worthwise.reader.field");
+    }
+
+    private void overwritePage(List<String> readers, Long sourceVersion) {
+        DocumentRecord record = DocumentRecord.ofFields(
+                        "7", new DocumentWrite("restored", null, readers, null, sourceVersion))
+                .withWorkspaceId(workspaceId);
+        assertThat(client.restoreRecords(List.of(record), true)).allMatch(BatchResult::isAcknowledged);
     }
 
     private void restartTask() {

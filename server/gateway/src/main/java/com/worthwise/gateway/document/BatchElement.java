@@ -33,6 +33,7 @@ final class BatchElement {
                 fields.setIfDeletedVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
             case "max_overwritten_version" ->
                 fields.setMaxOverwrittenVersion(input.readInteger(name, 0, JsonInput.MAX_VERSION));
+            case "source_time_ms" -> fields.setSourceTimeMillis(input.readInteger(name, 0, JsonInput.MAX_VERSION));
             case "deleted",
                     "overwrite",
                     "keep_changes",

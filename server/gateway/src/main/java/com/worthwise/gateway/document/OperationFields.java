@@ -41,6 +41,7 @@ final class OperationFields {
     private @Nullable StringList readers;
     private @Nullable List<Attribute> attributes;
     private @Nullable Long sourceVersion;
+    private @Nullable Long sourceTimeMillis;
     private @Nullable Long ifVersion;
     private @Nullable Long ifDeletedVersion;
     private @Nullable Long maxOverwrittenVersion;
@@ -70,6 +71,10 @@ final class OperationFields {
 
     void setSourceVersion(@Nullable Long sourceVersion) {
         this.sourceVersion = sourceVersion;
+    }
+
+    void setSourceTimeMillis(long sourceTimeMillis) {
+        this.sourceTimeMillis = sourceTimeMillis;
     }
 
     void setIfVersion(@Nullable Long ifVersion) {
@@ -192,6 +197,12 @@ final class OperationFields {
         }
         if (ifVersion != null) {
             operation.setIfVersion(ifVersion);
+        }
+        if (sourceTimeMillis != null) {
+            if (sourceVersion == null) {
+                throw ApiException.ofInvalidRequest("source_time_ms needs a put, patch or delete with source_version");
+            }
+            operation.setSourceTimeMillis(sourceTimeMillis);
         }
         if (sourceVersion != null) {
             PutDocument content = normalizeContent();

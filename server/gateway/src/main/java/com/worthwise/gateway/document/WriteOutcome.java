@@ -67,6 +67,11 @@ sealed interface WriteOutcome {
                         ErrorCode.OVERLOADED,
                         "the writes change more documents with large readers or attributes than the log partition can apply in time");
             case DOCUMENT_OVERWRITTEN -> new Failed(createOverwriteError(operation, result));
+            case UNDONE_BY_RESTORE ->
+                createFailure(
+                        ErrorCode.DOCUMENT_OVERWRITTEN,
+                        "a restore undid " + describeSourceVersion(operation) + " at version " + result.getVersion()
+                                + ", after source_time_ms " + operation.getSourceTimeMillis());
             case MOVED, BASE_REPLACED, UNRECOGNIZED ->
                 new Failed(ApiException.ofUnknownOutcome("unexpected outcome " + result.getOutcomeValue(), false));
         };

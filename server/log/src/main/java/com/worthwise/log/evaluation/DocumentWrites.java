@@ -6,6 +6,7 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.DocumentRestore;
 import com.worthwise.log.rows.LostSources;
+import com.worthwise.log.rows.OverwriteRecords;
 import com.worthwise.log.rows.SourceOrder;
 import com.worthwise.log.rows.SourceOrder.Field;
 import com.worthwise.log.rows.StoredText;
@@ -77,6 +78,9 @@ public final class DocumentWrites {
         }
         // A recovery can give a row a lower version, and the result must be one that the partition has assigned.
         long overwrittenVersion = Math.min(previous.getOverwrittenVersion(), previous.getVersion());
+        if (OverwriteRecords.isUndone(operation, previous)) {
+            return new Decision.Unchanged(Outcome.UNDONE_BY_RESTORE, overwrittenVersion);
+        }
         return operation.hasMaxOverwrittenVersion() && overwrittenVersion > operation.getMaxOverwrittenVersion()
                 ? new Decision.Unchanged(
                         Decision.createResult(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion).toBuilder()
@@ -195,7 +199,7 @@ public final class DocumentWrites {
             DocumentRestore.completeRow(operation, previous, row);
         }
         if (rules.recordsOverwrites() && operation.getRestore().getReplacesSources()) {
-            row.setOverwrittenVersion(row.getVersion());
+            OverwriteRecords.recordOverwrite(previous, row, transaction.getWallClockMillis());
         }
         StoredText newText = operation.hasPut() && fields.contains(Field.TEXT) ? applyText(row) : StoredText.NONE;
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.

@@ -35,6 +35,7 @@ public final class WriteTransaction {
     private final Map<ByteString, ByteString> writtenDocuments = new HashMap<>();
 
     private long sizeBytes;
+    private long wallClockMillis;
 
     /** {@code source} has the rows of {@code range} as they are at {@code previousVersion}. */
     public WriteTransaction(RowSource source, RuleSet rules, KeyRange range, long previousVersion, long logTimeMillis) {
@@ -45,6 +46,11 @@ public final class WriteTransaction {
                 .setPreviousVersion(previousVersion)
                 .setLastVersion(previousVersion)
                 .setLogTimeMillis(logTimeMillis);
+    }
+
+    /** Sets the time that an overwriting restore records. Only a leader evaluates those. */
+    public void setWallClockMillis(long wallClockMillis) {
+        this.wallClockMillis = wallClockMillis;
     }
 
     /** Decides {@code operation}, and changes no row. A key outside the range gets MOVED. */
@@ -126,6 +132,10 @@ public final class WriteTransaction {
 
     long getLastVersion() {
         return outcomes.getLastVersion();
+    }
+
+    long getWallClockMillis() {
+        return wallClockMillis;
     }
 
     long getLogTimeMillis() {

@@ -310,6 +310,7 @@ public final class LeaderWriter {
                 overlay,
                 context.rules().get(),
                 logClock.getLogTimeMillis(),
+                clock.getWallClockMillis(),
                 DiskAdmission.assessDisks(group, context.minFreeDiskBytes()),
                 reservation);
         List<PendingAnswer> answers = new ArrayList<>();

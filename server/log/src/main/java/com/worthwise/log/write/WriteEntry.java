@@ -24,12 +24,14 @@ final class WriteEntry {
             RowOverlay overlay,
             RuleSet rules,
             long logTimeMillis,
+            long wallClockMillis,
             DiskAdmission disks,
             BacklogAdmission.Reservation reservation) {
         this.overlay = overlay;
         this.disks = disks;
         this.reservation = reservation;
         transaction = overlay.startTransaction(rules, logTimeMillis);
+        transaction.setWallClockMillis(wallClockMillis);
     }
 
     /** Adds the admitted operations of {@code write}, and returns the answer that holds if the entry applies. */

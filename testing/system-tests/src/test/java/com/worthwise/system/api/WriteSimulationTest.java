@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.WriteRequest;
 import com.worthwise.protocol.message.WriteResponse;
-import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with lost messages, failed leaders and overload. All times are virtual. */
 class WriteSimulationTest {
@@ -156,19 +154,33 @@ class WriteSimulationTest {
         assertThat(statuses).containsExactly(List.of(412), List.of(412, 412), List.of(200));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The sink sends no max_overwritten_version, because Kafka's redelivery equals an intended replay",
-            withExceptions = KnownFailure.class)
-    void sinksRedeliveryDoesNotUndoAnOverwritingRestore() {
-        String put = "{'text': 'second', 'readers': ['*'], 'source_version': 20}";
-        workspace.putDocument("page", put).requireSuccess();
+    /** The restore lowers the source version from 20 to 11, at the time offset 0. */
+    @ParameterizedTest
+    @CsvSource({"20,-1000,412", "15,-1000,412", "11,-1000,409", "21,-1000,200", "15,60000,200"})
+    void sinksRedeliveryDoesNotUndoAnOverwritingRestore(long sourceVersion, long offsetMillis, int expectedStatus) {
+        workspace
+                .putDocument("page", "{'text': 'second', 'readers': ['*'], 'source_version': 20}")
+                .requireSuccess();
+        api.simulation.runFor(Duration.ofSeconds(2));
+        long sourceTimeMillis = api.cluster.getClock().getWallClockMillis() + offsetMillis;
         long restoredVersion = overwritePage();
+        Map<String, Object> put = workspace.createOperation(
+                "put",
+                "page",
+                "text",
+                "second",
+                "readers",
+                List.of("*"),
+                "source_version",
+                sourceVersion,
+                "source_time_ms",
+                sourceTimeMillis);
 
-        workspace.putDocument("page", put);
+        Reply reply = api.client.sendRequest("POST", "/v1/batch", Map.of("operations", List.of(put)));
 
-        long version = workspace.getDocument("page").getVersion();
-        KnownFailure.runAssertion(() -> assertThat(version).isEqualTo(restoredVersion));
+        assertThat(reply.requireSuccess().at("/results/0/status").asInt()).isEqualTo(expectedStatus);
+        assertThat(workspace.getDocument("page").getVersion() == restoredVersion)
+                .isEqualTo(expectedStatus != 200);
     }
 
     @Test
