@@ -1,5 +1,6 @@
 package com.worthwise.simulator;
 
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.storage.file.Volume;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -15,6 +16,9 @@ public final class SimulatedDisk {
     final DirectoryTree tree;
     /** Empties the row cache of the running process. */
     Runnable cacheEviction = () -> {};
+
+    /** What a real node keeps in the file {@code identity}. */
+    ClusterVersion.State clusterVersion = new ClusterVersion().getState();
 
     private long totalBytes = UNLIMITED_BYTES;
     private boolean syncFailing;
@@ -40,7 +44,9 @@ public final class SimulatedDisk {
 
     /** Returns an independent copy, as a backup taken now would be. */
     public SimulatedDisk createCopy() {
-        return new SimulatedDisk(tree.createCopy());
+        SimulatedDisk copy = new SimulatedDisk(tree.createCopy());
+        copy.clusterVersion = clusterVersion;
+        return copy;
     }
 
     /** Returns the paths of all databases and files. The blob files of a database are in its directory {@code blobs}. */

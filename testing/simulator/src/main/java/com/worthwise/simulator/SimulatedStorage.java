@@ -58,7 +58,10 @@ final class SimulatedStorage extends StorageEngine {
                         CACHE_BYTES,
                         new BufferBudget(8 * WRITE_BACK_BYTES, new NodeTaskRunner(node)),
                         ByteBuffer::allocate));
-        volume.getContents().cacheEviction = engine::evictRows;
+        SimulatedDisk contents = volume.getContents();
+        contents.cacheEviction = engine::evictRows;
+        engine.getClusterVersion().raiseVersions(contents.clusterVersion.active(), contents.clusterVersion.required());
+        engine.getClusterVersion().setWriter(state -> contents.clusterVersion = state);
         // A real process would end here. This one continues, so that its services meet the failing disk.
         if (!volume.getContents().isSyncFailing()) {
             engine.recoverFiles();
