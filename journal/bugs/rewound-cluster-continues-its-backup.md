@@ -7,15 +7,19 @@ A restore had the discarded writes and a deleted page, and lacked acknowledged w
 
 **Cause.** The timeline is the same after a rewind, and a chain was refused only while its version was above the partition's.
 
-**Fix.** A chain records the version and log time of its last change, and is continued if the log still has that entry. If a later change has replaced the entry, the log cannot prove its history.
-The chain is then continued only if the process has run since its export, or had all its versions at its start, because a rewind restarts every process.
+**Fix.** Each leadership has an ID, which its commands carry. The partition's position lists the last 16 that have assigned versions, with the version before each.
+A chain records the ID that assigned its version, and is continued only if the list gives the same one. After a rewind, a later leadership has assigned that version.
 
-The first fix had only the first of these conditions. A new tester (a model) showed that an ordinary restart during typing then stopped a partition's increments for a whole full copy, which loses more in a disaster than the bug did.
+**What failed before.**
 
-A counter in the controller would also be exact, but needs a write for each restore point and a new format of its rows. Looking only for a later log time below the chain's version misses a rewind whose writes all went to one page.
+| Attempt | Why it was removed |
+|---|---|
+| The chain records the version and log time of its last change | A later change replaces that entry, so an ordinary restart during typing stopped the increments for a whole full copy. A new tester (a model) showed that |
+| The same, but a process that has run since the export continues anyway | A rewind went unnoticed if its writes were replaced and the nodes restarted again |
 
-**Test.** `RewoundClusterBackupTest`.
+The Raft term cannot serve as the ID, because a rewound group reaches the same terms again.
 
-**What remains.** A rewind goes unnoticed if every write with a reused version is replaced again, and the partition's leader restarts a second time before the new full copy has ended. The counter in the controller would close that.
+**Test.** `RewoundClusterBackupTest`, whose case with one document and a second restart was expected to fail.
 
-The two fields of a chain are ignored and dropped by 0.2.0, whose chains are continued as before.
+**Cost.** 6 bytes for an entry, and up to about 150 in each write batch. A chain that has missed 16 leaderships with writes gets a new full copy.
+It needs cluster version 5: until `upgrade finalize`, a rewind goes unnoticed as it does in 0.2.0. The chains of vectors are continued, so a restore can embed the chunks of the reused versions again.

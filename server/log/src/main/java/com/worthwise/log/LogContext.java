@@ -42,7 +42,6 @@ final class LogContext {
     private final LeaderWarmUp leaderWarmUp;
     private final Executor backlogExecutor;
     private final long feedCacheBytes;
-    private final long startMillis;
     private final WorkspaceBudget workspaceBudget;
     private final Throttle versionMapThrottle;
     private final Set<PartitionReplica> openReplicas = ConcurrentHashMap.newKeySet();
@@ -56,7 +55,6 @@ final class LogContext {
         this.backupJournals = backupJournals;
         this.meter = meter;
         this.environment = environment;
-        startMillis = environment.getClock().getWallClockMillis();
         backlogExecutor = environment.createWorkerPool(0.375);
         leaderWarmUp = new LeaderWarmUp(backlogExecutor, environment.getClock());
         workspaceBudget = new WorkspaceBudget(environment.getMemoryPlan().getBytes(OffHeapBudget.VERSION_MAP));
@@ -83,11 +81,6 @@ final class LogContext {
                 new WriteMemory(environment.getMemoryPlan().getBytes(HeapBudget.LOG_WRITES)),
                 settings.get(LogSettings.MIN_FREE_DISK_BYTES),
                 metrics);
-    }
-
-    /** Returns the wall clock at the start of the node. */
-    long getStartMillis() {
-        return startMillis;
     }
 
     WorkspaceMeter getMeter() {

@@ -5,7 +5,6 @@ import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.copy.BackupSnapshot;
 import com.worthwise.log.copy.JournalExport;
 import com.worthwise.log.copy.RestoreSteps;
-import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.repair.TextRepair;
@@ -57,12 +56,8 @@ final class PartitionBackup implements BackupReplica {
     private final TextRepair textRepair;
     private final Executor readExecutor;
     private final NodeEnvironment environment;
-    private final long nodeStartMillis;
     private final BackupJournal journal;
     private final List<BackupSnapshot> openSnapshots = new CopyOnWriteArrayList<>();
-
-    /** The last version that the replica had when it opened, or that a leader had assigned before this process started. */
-    private volatile long versionAtStart;
 
     PartitionBackup(
             PartitionReplica replica,
@@ -77,15 +72,6 @@ final class PartitionBackup implements BackupReplica {
         readExecutor = context.getBacklogExecutor();
         environment = context.getEnvironment();
         journal = context.getBackupJournals().createJournal();
-        nodeStartMillis = context.getStartMillis();
-        versionAtStart = state.getApplied().getAppliedVersion();
-    }
-
-    /** Takes in the position after a command, on the group's loop. */
-    void observePosition(PositionRow position) {
-        if (position.getWallClockMillis() < nodeStartMillis) {
-            versionAtStart = position.getAppliedVersion();
-        }
     }
 
     /** Call it before the database has the rows of {@code outcomes}, so that the journal is never behind a snapshot. */
@@ -117,11 +103,6 @@ final class PartitionBackup implements BackupReplica {
         return erasure;
     }
 
-    /** A rewind restarts every process, which then assigns the last versions of {@code chain} again. */
-    private boolean excludesRewind(ObjectChain chain) {
-        return nodeStartMillis <= chain.getCompleteMillis() || versionAtStart >= chain.getVersion();
-    }
-
     @Override
     public CompletableFuture<?> prepareExport() {
         return replica.getGroup().awaitReadBarrier();
@@ -142,18 +123,16 @@ final class PartitionBackup implements BackupReplica {
 
     private Optional<BlockReader> openChanges(@Nullable ObjectChain previous) {
         journal.startRecording();
-        return BackupSnapshot.openSnapshot(database, previous, this::excludesRewind)
-                .map(snapshot -> {
-                    ObjectChain chain = snapshot.describeChain();
-                    Optional<BackupJournal.Reader> records = previous == null
-                            ? Optional.empty()
-                            : journal.openReader(previous.getVersion(), chain.getVersion());
-                    if (records.isEmpty()) {
-                        return new RepairingReader(snapshot);
-                    }
-                    snapshot.close();
-                    return new JournalExport(records.get(), chain);
-                });
+        return BackupSnapshot.openSnapshot(database, previous).map(snapshot -> {
+            ObjectChain chain = snapshot.describeChain();
+            Optional<BackupJournal.Reader> records =
+                    previous == null ? Optional.empty() : journal.openReader(previous.getVersion(), chain.getVersion());
+            if (records.isEmpty()) {
+                return new RepairingReader(snapshot);
+            }
+            snapshot.close();
+            return new JournalExport(records.get(), chain);
+        });
     }
 
     @Override

@@ -227,7 +227,6 @@ final class PartitionReplica implements StateMachine {
         }
         PositionRow position = state.getApplied().position();
         logClock.observePosition(position);
-        backup.observePosition(position);
         tail.evictChanges(position.getLogTimeMillis(), context.getFeedCacheBytesPerReplica());
         waiters.releaseWaiters();
         return result;

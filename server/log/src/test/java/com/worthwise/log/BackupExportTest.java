@@ -126,7 +126,7 @@ class BackupExportTest {
     }
 
     private BackupSnapshot openSnapshot(ObjectChain previous) {
-        return BackupSnapshot.openSnapshot(source.database, previous, _ -> true).orElseThrow();
+        return BackupSnapshot.openSnapshot(source.database, previous).orElseThrow();
     }
 
     private ObjectChain readBlocks(BackupReplica.BlockReader reader, Runnable afterBlock) {

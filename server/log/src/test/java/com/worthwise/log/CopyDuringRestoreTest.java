@@ -124,8 +124,8 @@ class CopyDuringRestoreTest {
         ObjectChain chain = null;
         for (int exportIndex = 0; exportIndex < 3; exportIndex++) {
             writeChanges(source, random);
-            try (BackupSnapshot snapshot = BackupSnapshot.openSnapshot(source.database, chain, _ -> true)
-                    .orElseThrow()) {
+            try (BackupSnapshot snapshot =
+                    BackupSnapshot.openSnapshot(source.database, chain).orElseThrow()) {
                 for (DataBlock block = snapshot.readBlock(); block != null; block = snapshot.readBlock()) {
                     steps.add(RestoreStep.newBuilder()
                             .setLoad(DataObject.newBuilder().addBlocks(block)));

@@ -62,7 +62,7 @@ final class TextDeltaTest {
                 .contains("secret");
 
         try (BackupSnapshot snapshot =
-                BackupSnapshot.openSnapshot(replica.database, null, _ -> true).orElseThrow()) {
+                BackupSnapshot.openSnapshot(replica.database, null).orElseThrow()) {
             CopyBatch.Document document = LogTables.parseMessage(
                             CopyBatch.parser(), snapshot.readBlock().getRows())
                     .getDocuments(0);

@@ -5,9 +5,9 @@ import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.CopyCursor;
 import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
-import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
+import com.worthwise.log.state.VersionWriters;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.backup.BackupReplica;
@@ -19,7 +19,6 @@ import com.worthwise.runtime.disk.DatabaseReader;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +38,6 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
 
     private long afterVersion;
 
-    private record LastChange(long version, long logTimeMillis) {}
-
     private BackupSnapshot(Database database, Database.Snapshot snapshot, long startVersion) {
         this.database = database;
         this.startVersion = startVersion;
@@ -52,18 +49,14 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
     /**
      * Implements {@link BackupReplica#openExport}. A split's child continues the versions of its parent, and so its chain. A
      * forced recovery can have discarded rows that the chain has, and so can a restore of all disks from copies.
-     *
-     * @param excludesRewind accepts a chain whose versions were not assigned again since the start of this process
      */
-    public static Optional<BackupSnapshot> openSnapshot(
-            Database database, @Nullable ObjectChain previous, Predicate<ObjectChain> excludesRewind) {
+    public static Optional<BackupSnapshot> openSnapshot(Database database, @Nullable ObjectChain previous) {
         Database.Snapshot snapshot = database.createSnapshot();
         boolean usable = false;
         try {
             BackupSnapshot opened =
                     new BackupSnapshot(database, snapshot, previous == null ? 0 : previous.getVersion());
-            usable = previous == null
-                    || (canContinue(previous, opened.chain) && hasHistoryOf(snapshot, previous, excludesRewind));
+            usable = previous == null || (canContinue(previous, opened.chain) && hasHistoryOf(snapshot, previous));
             return usable ? Optional.of(opened) : Optional.empty();
         } finally {
             if (!usable) {
@@ -84,48 +77,20 @@ public final class BackupSnapshot implements BackupReplica.BlockReader {
         PartitionDescriptor partition = reader.readPartition();
         AppliedState applied = new AppliedState(reader.readPosition(), partition, StateCopy.isUnfinished(snapshot), 0);
         applied.requireReadable();
-        LastChange lastChange = findLastChange(snapshot, applied.getAppliedVersion());
         return ObjectChain.newBuilder()
                 .setRange(partition.getRange())
                 .setVersion(applied.getAppliedVersion())
-                .setLastChangeVersion(lastChange.version())
-                .setLastChangeLogTimeMillis(lastChange.logTimeMillis())
+                .setVersionWriterId(VersionWriters.findWriterId(applied.position(), applied.getAppliedVersion()))
                 .addAllLostVersions(partition.getLostVersionsList())
                 .addAllFences(applied.position().getRestore().getFencesList())
                 .setRecoveryCount(PartitionEpochs.getRecoveryCount(partition.getEpoch()))
                 .build();
     }
 
-    /**
-     * Returns false if the versions of {@code chain} may have been assigned again. If a later change has replaced its last one, the
-     * rows cannot tell.
-     */
-    private static boolean hasHistoryOf(
-            DatabaseReader snapshot, ObjectChain chain, Predicate<ObjectChain> excludesRewind) {
-        LastChange expected = new LastChange(chain.getLastChangeVersion(), chain.getLastChangeLogTimeMillis());
-        // Only a chain that has been in a manifest has completeMillis.
-        if (expected.version() == 0 || chain.getCompleteMillis() == 0) {
-            return true;
-        }
-        LastChange actual = findLastChange(snapshot, chain.getVersion());
-        return actual.version() < expected.version() ? excludesRewind.test(chain) : actual.equals(expected);
-    }
-
-    /** A cursor only advances, so this reads growing ranges that end at {@code maxVersion}. */
-    private static LastChange findLastChange(DatabaseReader snapshot, long maxVersion) {
-        LastChange last = new LastChange(0, 0);
-        long lowestVersion = maxVersion + 1;
-        for (long rangeSize = 1; last.version() == 0 && lowestVersion > 0; rangeSize *= 4) {
-            byte[] endKey = LogTables.encodeLong(lowestVersion);
-            lowestVersion = Math.max(0, lowestVersion - rangeSize);
-            try (DatabaseReader.Cursor index =
-                    snapshot.openCursor(LogTables.CHANGES, LogTables.encodeLong(lowestVersion), endKey)) {
-                while (index.advance()) {
-                    last = new LastChange(LogTables.decodeLong(index.getKey()), LogTables.decodeLong(index.getValue()));
-                }
-            }
-        }
-        return last;
+    /** Returns false if the versions of {@code chain} may have been assigned again. */
+    private static boolean hasHistoryOf(DatabaseReader snapshot, ObjectChain chain) {
+        return chain.getVersionWriterId()
+                == VersionWriters.findWriterId(new PartitionReader(snapshot).readPosition(), chain.getVersion());
     }
 
     /** Throws {@link DamagedTextException} for an unreadable text, unless no member has it. */

@@ -483,7 +483,7 @@ public final class PartitionState {
                     "partitionId=" + partitionId + " cannot apply index=" + index + " during a state copy");
         }
         long replayCheckIndex = applied.position().getReplayCheckIndex();
-        PositionRow position = applied.position().toBuilder()
+        PositionRow position = VersionWriters.recordWriter(applied.position(), command.getWriterId()).toBuilder()
                 .setReplayCheckIndex(index < replayCheckIndex ? replayCheckIndex : 0)
                 .clearPartialIndex()
                 .clearPartialOperationCount()

@@ -63,6 +63,7 @@ public final class LeaderWriter {
     private final RaftGroup group;
     private final PartitionState state;
     private final Clock clock;
+    private final int writerId;
     private final LogClock logClock;
     private final WritePreparer preparer;
     private final EntryTrigger trigger;
@@ -95,6 +96,7 @@ public final class LeaderWriter {
         this.state = state;
         this.logClock = logClock;
         clock = context.clock();
+        writerId = Long.hashCode(31 * clock.getWallClockMillis() + clock.getMonotonicNanos()) | 1;
         preparer = new WritePreparer(state, context.memory());
         overlay = new RowOverlay(state);
         queue = new WriteQueue(context.limits().maxQueuedBytes());
@@ -343,7 +345,10 @@ public final class LeaderWriter {
 
     private void proposeEntry(
             WriteOutcomes.Builder outcomes, List<PendingAnswer> answers, BacklogAdmission.Reservation reservation) {
+        boolean recordsWriter = outcomes.getLastVersion() > outcomes.getPreviousVersion()
+                && context.rules().get().equals(RuleSet.CURRENT);
         ByteString command = stampCommand(LogCommand.newBuilder())
+                .setWriterId(recordsWriter ? writerId : 0)
                 .setLogTimeMillis(outcomes.getLogTimeMillis())
                 .setOutcomes(outcomes.setLeaderAppliedVersion(state.getApplied().getAppliedVersion()))
                 .build()

@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.RestoreRequest;
-import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk of a cluster is restored from a copy, so that it assigns versions again which its backup already has. */
 class RewoundClusterBackupTest {
@@ -25,20 +22,9 @@ class RewoundClusterBackupTest {
 
     /** With one document, none of the versions that were assigned twice remains in the log. */
     @ParameterizedTest
-    @CsvSource({"1,false", "10,false", "10,true"})
+    @CsvSource({"1,false", "1,true", "10,false", "10,true"})
     void restoreHasOnlyTheHistoryAfterTheRewind(int documentCount, boolean restartsAgain) {
         assertThat(restoreAfterRewind(documentCount, restartsAgain)).isEqualTo(source.listRecords("notes"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Neither the rows nor the process remember the versions that were assigned twice",
-            withExceptions = KnownFailure.class)
-    void rewindIsDetectedAfterItsWritesWereReplacedAndTheNodesRestarted() {
-        List<JsonNode> restoredRecords = restoreAfterRewind(1, true);
-        List<JsonNode> expectedRecords = source.listRecords("notes");
-
-        KnownFailure.runAssertion(() -> assertThat(restoredRecords).isEqualTo(expectedRecords));
     }
 
     @ParameterizedTest
