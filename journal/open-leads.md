@@ -15,7 +15,6 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- With a backup, `compact` once took 41 s instead of 5 s on a cluster without writes. It may have waited its 30 s for the export of a [journal](backup-journals.md).
 - The cause of the known issue in the recall cases of `RealEmbedderTest` is unconfirmed. The model truncates, so the cluster embeds long chunks
   in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
@@ -33,7 +32,6 @@ been shown are in the [README](../README.md#known-issues).
 ## Clients and gateway
 
 - `import` reads a self-extracting zip as JSON Lines, and one damaged name length prints "cannot read the zip archive: null". Both exit with 1.
-- Two clusters that restored one backup may give their next deletions the same version, and so admit each other's late writes.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 
 ## Fixes that no independent tester has attacked on real processes
@@ -73,5 +71,5 @@ Independent testers (models) left these without a script.
 - An import line with `"document_id":7.0` does not restrict page `7`. Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
 - `restrict` skips a deleted page, so a later put without `readers` revives the former list.
 - Recall above 100,000 chunks was 0.923 after [an overload](where-the-time-goes.md), from few samples. Two of 430 hybrid queries on real text had a recall below 0.5.
-- On nine machines, the backup was four times `failing` for 10 to 20 s, at least once because a journal's records were discarded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.
+- On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.
 - On nine machines, the source of a vector shard's split (2.6 million chunks, a heap of 512 MiB) allocated 1.5 GB/s and promoted 40% of it, with 69 full collections in 5 minutes. No profile covers it. `RowExporter` bounds a response, but opens new cursors for each, and their buffers were not measured.

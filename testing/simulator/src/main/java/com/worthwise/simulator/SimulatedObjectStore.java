@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedObjectStore {
     private final NavigableMap<String, ByteString> objects = new TreeMap<>();
     private Faults faults = Faults.NONE;
+    private boolean conditional = true;
 
     /**
      * @param failureRate the share of requests that fail. Unless it is 1, half of them take effect first
@@ -34,6 +35,11 @@ public final class SimulatedObjectStore {
 
     public void setFaults(Faults faults) {
         this.faults = faults;
+    }
+
+    /** With false, the creation of an existing object replaces it, as at a server that ignores {@code If-None-Match}. */
+    public void setConditional(boolean conditional) {
+        this.conditional = conditional;
     }
 
     /** Returns the objects by name. A test may change them. */
@@ -60,6 +66,9 @@ public final class SimulatedObjectStore {
             return sendRequest(() -> {
                 if (faults.full()) {
                     throw createFailure("the simulated bucket is full");
+                }
+                if (!conditional) {
+                    objects.remove(name);
                 }
                 return objects.putIfAbsent(name, content) == null;
             });

@@ -52,6 +52,30 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
                 });
     }
 
+    /**
+     * Fails as REJECTED if the store replaces an existing object, so that a deposed coordinator or a second cluster could overwrite
+     * a manifest or a claim. It creates one empty data object twice. Retention deletes that if this call cannot.
+     */
+    public CompletableFuture<Boolean> requireConditionalWrites(long sequence) {
+        String name = ObjectNames.getDataName(ObjectReference.newBuilder()
+                .setSequence(sequence)
+                .setObjectId(tasks.generateId())
+                .build());
+        Supplier<CompletableFuture<Boolean>> createProbe = () -> callStore(
+                () -> store.createObject(name, ObjectCodec.encodeObject(ObjectCodec.FORMAT_VERSION, ByteString.EMPTY)));
+        return createProbe
+                .get()
+                .thenCompose(created -> created ? createProbe.get() : CompletableFuture.completedFuture(false))
+                .thenCompose(replaced -> deleteObjects(List.of(name)).handle((_, _) -> replaced))
+                .thenApply(replaced -> {
+                    if (replaced) {
+                        throw Tasks.createRejection("the server of " + url + " ignores If-None-Match: it has replaced "
+                                + store.getPath(name) + ". Upgrade it, or set backup.url to another server");
+                    }
+                    return true;
+                });
+    }
+
     public <M> CompletableFuture<M> readObject(ObjectReference reference, Parser<M> parser) {
         return readMessage(
                 ObjectNames.getDataName(reference),

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 public final class Chains {
     private static final int INDEX_REFERENCE_COUNT = 16;
 
+    private static final int LOOKUP_CONCURRENCY = 4;
+
     private Chains() {}
 
     /** Returns true if {@code chains}, in key order, hold every key exactly once. */
@@ -100,6 +102,13 @@ public final class Chains {
                                 .setLevel(object.getLevel() + 1)
                                 .setThroughVersion(object.getThroughVersion())
                                 .build()));
+    }
+
+    /** Fails as REJECTED if one of the objects of {@link #listDataObjects} is missing. */
+    public static CompletableFuture<Boolean> requireObjects(
+            Bucket bucket, List<ObjectReference> roots, Predicate<ObjectReference> filter) {
+        return listDataObjects(bucket, roots, filter)
+                .thenCompose(objects -> bucket.tasks().runForEach(objects, LOOKUP_CONCURRENCY, bucket::requireObject));
     }
 
     /** Returns the data objects under {@code roots} in order. It skips each reference, of any level, that fails {@code filter}. */

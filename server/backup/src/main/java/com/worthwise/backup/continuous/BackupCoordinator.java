@@ -213,9 +213,11 @@ public final class BackupCoordinator {
                         .offerClaimAfterRecovery(manifest)
                         .thenCompose(_ -> refreshSession());
             }
-            session = new BackupSession(
-                    context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
-            return CompletableFuture.completedFuture(session);
+            return bucket.requireConditionalWrites(manifest.getSequence()).thenApply(_ -> {
+                session = new BackupSession(
+                        context, context.openBucket(bucket.url(), tasks.createScope()), timeline, manifest);
+                return session;
+            });
         });
     }
 

@@ -27,8 +27,6 @@ final class ExportStream {
     /** A chain also gets a new base when its increments exceed the base by this much, which bounds the time of a restore. */
     private static final long MAX_EXCESS_INCREMENT_BYTES = 256 << 20;
 
-    private static final int LOOKUP_CONCURRENCY = 4;
-
     private final BackupContext context;
     private final Bucket bucket;
     private final Role role;
@@ -223,11 +221,10 @@ final class ExportStream {
 
     /** At another node, the URL can name another directory or server. So no manifest has an object that this node has not seen. */
     private CompletableFuture<Boolean> requireVisible(ObjectChain chain, ObjectChain previous) {
-        return Chains.listDataObjects(
+        return Chains.requireObjects(
                         bucket,
                         chain.getObjectsList(),
                         object -> !previous.getObjectsList().contains(object))
-                .thenCompose(objects -> bucket.tasks().runForEach(objects, LOOKUP_CONCURRENCY, bucket::requireObject))
                 .exceptionally(failure -> {
                     throw Tasks.isRejection(failure)
                             ? Tasks.createRejection("after its upload, " + Tasks.describeFailure(failure)

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.task.Tasks;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.DataBlock;
@@ -14,6 +15,7 @@ import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.ObjectReference;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.NodeEnvironment;
+import com.worthwise.runtime.rpc.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -39,9 +41,10 @@ final class ChainExport {
     private final NodeEnvironment environment;
     private final Clock clock;
     private final Duration interval;
-    private final List<ObjectReference> objects;
+    private final List<ObjectReference> objects = new ArrayList<>();
     private long totalBytes;
     private long throughVersion;
+    private boolean readFailed;
 
     /** The time that the reads of the objects have taken, with their waits for a thread. */
     private long readMillis;
@@ -68,12 +71,39 @@ final class ChainExport {
         this.environment = environment;
         clock = environment.getClock();
         this.interval = interval;
-        objects = new ArrayList<>(request.getPrevious().getObjectsList());
-        totalBytes = request.getPrevious().getTotalBytes();
     }
 
-    /** Returns the new chain without its times, or nothing if the previous one cannot be continued. */
+    /**
+     * Returns the new chain without its times, or nothing if the previous one cannot be continued. A journal can discard the
+     * records that an increment is reading, and the second attempt then reads the replica.
+     */
     CompletableFuture<Optional<ObjectChain>> exportReplica(BackupReplica replica) {
+        return runAttempt(replica)
+                .exceptionallyCompose(failure -> readFailed && request.hasPrevious()
+                        ? runAttempt(replica)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Returns true if {@code base}, the result of an earlier export, still has its objects and the replica's history. */
+    CompletableFuture<Boolean> isReusable(BackupReplica replica, ObjectChain base) {
+        return Chains.requireObjects(bucket, base.getObjectsList(), _ -> true)
+                .thenCompose(_ -> openReader(() -> replica.openCatchUp(base)))
+                .thenApply(reader -> {
+                    reader.ifPresent(unused -> bucket.executor().execute(unused::close));
+                    return reader.isPresent();
+                })
+                .exceptionally(failure -> {
+                    if (!Tasks.isRejection(failure)) {
+                        throw RpcException.fromFailure(failure);
+                    }
+                    return false;
+                });
+    }
+
+    private CompletableFuture<Optional<ObjectChain>> runAttempt(BackupReplica replica) {
+        objects.clear();
+        objects.addAll(request.getPrevious().getObjectsList());
+        totalBytes = request.getPrevious().getTotalBytes();
         boolean isBase = !request.hasPrevious();
         return bucket.tasks()
                 .runStep(() -> replica.prepareExport().thenApply(_ -> true))
@@ -103,7 +133,13 @@ final class ChainExport {
                 return CompletableFuture.completedFuture(base);
             }
             return uploadBlocks(reader.get(), _ -> Duration.ZERO)
-                    .thenCompose(chain -> catchUp(replica, chain, elapsedMillis * 9 / 10));
+                    // The base is complete without these changes.
+                    .exceptionallyCompose(failure -> readFailed
+                            ? CompletableFuture.completedFuture(base)
+                            : CompletableFuture.failedFuture(failure))
+                    .thenCompose(chain -> readFailed
+                            ? CompletableFuture.completedFuture(chain)
+                            : catchUp(replica, chain, elapsedMillis * 9 / 10));
         });
     }
 
@@ -135,7 +171,8 @@ final class ChainExport {
 
     private CompletableFuture<ByteString> readNextObject(BackupReplica.BlockReader reader) {
         long startMillis = clock.getMonotonicMillis();
-        return bucket.runOnExecutor(() -> readObject(reader)).whenComplete((_, _) -> {
+        return bucket.runOnExecutor(() -> readObject(reader)).whenComplete((_, failure) -> {
+            readFailed = failure != null;
             readMillis += clock.getMonotonicMillis() - startMillis;
             if (request.hasPrevious() && readMillis > Math.max(MAX_READ_TIME.toMillis(), 2 * interval.toMillis())) {
                 environment.reportLateWork();

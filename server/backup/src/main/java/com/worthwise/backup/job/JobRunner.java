@@ -1,12 +1,15 @@
 package com.worthwise.backup.job;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Permits;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
+import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.rpc.RpcException;
@@ -16,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -32,7 +36,11 @@ public final class JobRunner {
 
     private final BackupContext context;
     private final Map<Role, LongFunction<BackupReplica>> replicasByRole;
-    private final Map<Long, RunningJob> jobsById = new HashMap<>();
+    private final Map<BackupJob, RunningJob> jobsByKey = new HashMap<>();
+
+    /** The finished bases of the last requested sequence, by the key of their job. No manifest can be written before all have ended. */
+    private final Map<BackupJob, ObjectChain> basesByKey = new HashMap<>();
+
     private final Permits incrementPermits = new Permits(4);
     private final Permits basePermits = new Permits(2);
     private final Permits readPermits = new Permits(4);
@@ -46,6 +54,11 @@ public final class JobRunner {
         Throwable failure;
 
         boolean requestedRecently;
+        final Tasks tasks;
+
+        RunningJob(Tasks tasks) {
+            this.tasks = tasks;
+        }
 
         void sendResponse() {
             if (failure == null) {
@@ -69,8 +82,13 @@ public final class JobRunner {
 
     /** Starts the job of {@code request} unless it is known, and responds when it ends or after a second. */
     public CompletableFuture<BackupJobStatus> pollJob(Tasks tasks, BackupJob request) {
-        RunningJob known = jobsById.get(request.getJobId());
-        RunningJob job = known != null ? known : startJob(tasks.createScope(), request);
+        BackupJob key = createKey(request);
+        RunningJob known = jobsByKey.get(key);
+        RunningJob job = known != null ? known : startJob(tasks.createScope(), key);
+        if (isBase(key) && job.status.getDone()) {
+            // An equal request can be a new attempt.
+            jobsByKey.remove(key);
+        }
         job.sendResponse();
         job.requestedRecently = true;
         CompletableFuture<BackupJobStatus> response = new CompletableFuture<>();
@@ -79,12 +97,25 @@ public final class JobRunner {
         return response;
     }
 
+    private static boolean isBase(BackupJob request) {
+        return request.hasExport() && !request.getExport().hasPrevious();
+    }
+
+    /** The key of a base has no job ID, so the next coordinator continues it unless a manifest has been written since. */
+    private static BackupJob createKey(BackupJob request) {
+        return isBase(request) ? request.toBuilder().clearJobId().build() : request;
+    }
+
+    /** {@code request} is a result of {@link #createKey}. */
     private RunningJob startJob(Tasks tasks, BackupJob request) {
-        if (jobsById.size() >= MAX_JOB_COUNT) {
+        if (jobsByKey.size() >= MAX_JOB_COUNT) {
             throw new RpcException(RpcStatus.OVERLOADED, MAX_JOB_COUNT + " backup jobs are running already");
         }
-        RunningJob job = new RunningJob();
-        jobsById.put(request.getJobId(), job);
+        if (request.hasUnload()) {
+            cancelLoads(request);
+        }
+        RunningJob job = new RunningJob(tasks);
+        jobsByKey.put(request, job);
         Permits permits =
                 !request.hasExport() ? readPermits : request.getExport().hasPrevious() ? incrementPermits : basePermits;
         permits.runWithPermit(
@@ -98,7 +129,7 @@ public final class JobRunner {
                     job.status.setDone(true);
                     job.failure = failure;
                     if (!job.response.isDone()) {
-                        jobsById.remove(request.getJobId(), job);
+                        jobsByKey.remove(request, job);
                     }
                     job.sendResponse();
                 });
@@ -107,25 +138,29 @@ public final class JobRunner {
                     return tasks.waitFor(IDLE_TIMEOUT).thenApply(_ -> job.requestedRecently);
                 })
                 .thenRun(() -> {
-                    jobsById.remove(request.getJobId(), job);
+                    jobsByKey.remove(request, job);
                     tasks.cancel();
                 });
         return job;
+    }
+
+    /** The load of a cancelled restore would otherwise continue until its idle timeout. */
+    private void cancelLoads(BackupJob unload) {
+        jobsByKey.forEach((key, job) -> {
+            ByteString workspaceKey = key.getLoad().getTargetWorkspaceKey();
+            if (!workspaceKey.isEmpty()
+                    && key.getTargetId() == unload.getTargetId()
+                    && Keys.getPrefixRange(workspaceKey).equals(unload.getUnload())) {
+                job.tasks.cancel();
+            }
+        });
     }
 
     private CompletableFuture<?> runJob(Bucket bucket, BackupJob request, BackupJobStatus.Builder status) {
         LongConsumer progress = byteCount -> status.setProcessedBytes(status.getProcessedBytes() + byteCount);
         return switch (request.getKindCase()) {
             case EXPORT ->
-                new ChainExport(
-                                bucket,
-                                request.getExport(),
-                                this::reserveBaseUpload,
-                                progress,
-                                context.getNode().environment(),
-                                context.getSettings().interval())
-                        .exportReplica(getReplica(request))
-                        .thenAccept(chain -> chain.ifPresent(status::setChain));
+                exportChain(bucket, request, progress).thenAccept(chain -> chain.ifPresent(status::setChain));
             case LOAD -> ReadJobs.loadChain(bucket, request.getLoad(), getReplica(request), progress);
             case UNLOAD ->
                 bucket.tasks().runWithTimeout(() -> getReplica(request).unloadRange(request.getUnload()));
@@ -140,6 +175,35 @@ public final class JobRunner {
                         .thenAccept(status::mergeFrom);
             case KIND_NOT_SET -> throw Tasks.createRejection("the job has no kind");
         };
+    }
+
+    private CompletableFuture<Optional<ObjectChain>> exportChain(
+            Bucket bucket, BackupJob request, LongConsumer progress) {
+        BackupReplica replica = getReplica(request);
+        ChainExport export = new ChainExport(
+                bucket,
+                request.getExport(),
+                this::reserveBaseUpload,
+                progress,
+                context.getNode().environment(),
+                context.getSettings().interval());
+        // Retention can delete the objects of a base that a later manifest has omitted.
+        basesByKey
+                .keySet()
+                .removeIf(key ->
+                        key.getExport().getSequence() != request.getExport().getSequence());
+        if (!isBase(request)) {
+            return export.exportReplica(replica);
+        }
+        ObjectChain finished = basesByKey.get(request);
+        return (finished == null ? CompletableFuture.completedFuture(false) : export.isReusable(replica, finished))
+                .thenCompose(reusable -> reusable
+                        ? CompletableFuture.completedFuture(Optional.ofNullable(finished))
+                        : export.exportReplica(replica))
+                .thenApply(base -> {
+                    base.ifPresent(chain -> basesByKey.put(request, chain));
+                    return base;
+                });
     }
 
     private BackupReplica getReplica(BackupJob request) {

@@ -141,6 +141,7 @@ final class ClusterRestore {
     /** The former cluster serves during the steps that can fail or take long without changing a document here. */
     private CompletableFuture<Boolean> stopFormerCluster(List<RestoreStepResponse> partitions) {
         CompletableFuture<?> prepared = takeOver.recordFormerCluster(newest)
+                .thenCompose(_ -> bucket.requireConditionalWrites(newest.getSequence()))
                 .thenCompose(_ -> partitions.stream().anyMatch(ClusterRestore::isFinished)
                         ? restoreLists(true)
                         : preparePartitions(partitions)

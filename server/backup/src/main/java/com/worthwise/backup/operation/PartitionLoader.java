@@ -68,7 +68,10 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
                 .thenApply(_ -> true);
     }
 
-    /** Makes the partitions serve, with versions above {@code minVersion} and far above {@code highestKnownVersion}. */
+    /**
+     * Makes the partitions serve, with versions above {@code minVersion} and far above {@code highestKnownVersion}. The distance is
+     * random, because another cluster can have restored the same point without leaving a trace in the backup.
+     */
     CompletableFuture<?> finishPartitions(long highestKnownVersion, long minVersion) {
         return cluster.listPartitions(range).thenCompose(partitions -> {
             partitions.stream()
@@ -77,7 +80,11 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
             return cluster.applyStepToRange(
                     range,
                     createStep()
-                            .setFinishVersion(Math.max(minVersion, highestKnownVersion + SKIPPED_VERSION_COUNT))
+                            .setFinishVersion(Math.max(
+                                    minVersion,
+                                    highestKnownVersion
+                                            + SKIPPED_VERSION_COUNT
+                                            + cluster.tasks().generateId() % SKIPPED_VERSION_COUNT))
                             .setOverwrite(cluster.context()
                                     .getNode()
                                     .environment()

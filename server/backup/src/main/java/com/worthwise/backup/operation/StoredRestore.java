@@ -2,6 +2,7 @@ package com.worthwise.backup.operation;
 
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.task.Tasks;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
@@ -85,9 +86,10 @@ final class StoredRestore {
         CompletableFuture<String> outcome = steps.<String>runStep(() -> startRestore(
                         new RestoreCluster(cluster.context(), steps, cluster.status()), bucketOpener, restoreStopper))
                 .whenComplete((_, _) -> checkpointStored.complete(true))
-                .exceptionally(failure -> {
-                    throw stopped ? Tasks.createRejection(CANCELLED_DETAIL) : RpcException.fromFailure(failure);
-                });
+                .exceptionallyCompose(
+                        failure -> unloadWorkspaceVectors(bucketOpener).handle((_, _) -> {
+                            throw stopped ? Tasks.createRejection(CANCELLED_DETAIL) : RpcException.fromFailure(failure);
+                        }));
         tasks.repeatStep(() -> tasks.waitFor(PROGRESS_INTERVAL).thenCompose(_ -> {
             OperationStatus status = cluster.status().build();
             if (outcome.isDone() || stopped || status.equals(record.getStatus())) {
@@ -97,6 +99,18 @@ final class StoredRestore {
             return saveRecord().handle((_, _) -> true);
         }));
         return outcome;
+    }
+
+    /** A restore of a workspace that has failed or was cancelled leaves no vectors, because a repeated one loads them again. */
+    private CompletableFuture<?> unloadWorkspaceVectors(BiFunction<String, Tasks, Bucket> bucketOpener) {
+        BackupOperationRequest.Restore request = record.getRequest();
+        return request.getCancel() || request.getWorkspaceKey().isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : cluster.tasks()
+                        .runStep(() -> VectorRestore.unloadVectors(
+                                cluster,
+                                bucketOpener.apply(request.getUrl(), cluster.tasks()),
+                                Keys.getPrefixRange(request.getTargetWorkspaceKey())));
     }
 
     private CompletableFuture<String> startRestore(

@@ -10,6 +10,9 @@ import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.DataObject;
 import com.worthwise.protocol.message.ObjectChain;
+import com.worthwise.protocol.message.ObjectReference;
+import com.worthwise.runtime.rpc.RpcException;
+import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
@@ -33,6 +36,9 @@ class ChainExportTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNode node = simulation.startNode("node:1", Settings.DEFAULTS);
     private final long startMillis = node.getMonotonicMillis();
+
+    /** The read of the block with this version fails once. */
+    private long failingVersion = -1;
 
     @Test
     void baseEndsWithinAnIntervalOfItsReplica() {
@@ -68,6 +74,34 @@ class ChainExportTest {
         assertThat(node.getBackgroundBudget().isStarved()).isEqualTo(readsSlowly);
     }
 
+    @Test
+    void incrementWhoseJournalIsDiscardedStartsAgainWithoutItsFirstObjects() {
+        failingVersion = 3;
+
+        ObjectChain chain = exportChain(
+                BackupJob.Export.newBuilder()
+                        .setPrevious(ObjectChain.getDefaultInstance())
+                        .build(),
+                () -> 5,
+                node.getWorkerExecutor(),
+                Duration.ofMillis(20));
+
+        assertThat(chain.getObjectsList())
+                .map(ObjectReference::getThroughVersion)
+                .containsExactly(1L, 2L, 3L, 4L, 5L);
+        assertThat(chain.getTotalBytes() / ROWS.size()).isEqualTo(5);
+    }
+
+    @Test
+    void baseOutlastsTheDiscardedJournalOfItsCatchUp() {
+        failingVersion = BASE_BLOCK_COUNT + 3;
+
+        ObjectChain base = exportBase(() -> BASE_BLOCK_COUNT + (node.getMonotonicMillis() - startMillis) / 2000);
+
+        assertThat(base.getVersion()).isEqualTo(BASE_BLOCK_COUNT);
+        assertThat(base.getTotalBytes() / ROWS.size()).isEqualTo(BASE_BLOCK_COUNT);
+    }
+
     private ObjectChain exportBase(LongSupplier version) {
         return exportChain(
                 BackupJob.Export.getDefaultInstance(), version, node.getWorkerExecutor(), Duration.ofMillis(400));
@@ -91,7 +125,13 @@ class ChainExportTest {
     }
 
     /** Has one block for each version. */
-    private record Replica(LongSupplier version) implements BackupReplica {
+    private final class Replica implements BackupReplica {
+        private final LongSupplier version;
+
+        Replica(LongSupplier version) {
+            this.version = version;
+        }
+
         @Override
         public CompletableFuture<?> prepareExport() {
             return CompletableFuture.completedFuture(true);
@@ -105,6 +145,10 @@ class ChainExportTest {
 
                 @Override
                 public @Nullable DataBlock readBlock() {
+                    if (afterVersion + 1 == failingVersion) {
+                        failingVersion = -1;
+                        throw new RpcException(RpcStatus.UNAVAILABLE, "its records were discarded");
+                    }
                     return afterVersion == endVersion
                             ? null
                             : DataBlock.newBuilder()

@@ -43,6 +43,10 @@ public final class BackupJournal {
     private @Nullable ByteBuffer buffer;
 
     private long endPosition = NO_POSITION;
+
+    /** The monotonic time at which an export last started or read. */
+    private volatile long lastExportMillis;
+
     private boolean recording;
     private boolean closed;
 
@@ -53,6 +57,7 @@ public final class BackupJournal {
     /** Call it before an export determines its last position, so that the journal has all later ones. */
     public synchronized void startRecording() {
         recording = !closed;
+        lastExportMillis = owner.getMonotonicMillis();
     }
 
     /** Discards all records, and takes none until {@link #startRecording}. */
@@ -145,6 +150,10 @@ public final class BackupJournal {
         return !segments.isEmpty() && segments.getFirst().expired;
     }
 
+    long getLastExportMillis() {
+        return lastExportMillis;
+    }
+
     synchronized long getSizeBytes() {
         return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
     }
@@ -196,6 +205,7 @@ public final class BackupJournal {
          * deleted, it stops the journal and throws UNAVAILABLE.
          */
         public List<ByteString> readMessages(int minBytes) {
+            lastExportMillis = owner.getMonotonicMillis();
             List<ByteString> messages = new ArrayList<>();
             for (long byteCount = 0; byteCount < minBytes && position < throughPosition; ) {
                 if (!records.hasRemaining()) {

@@ -78,11 +78,21 @@ public final class BackupJournals {
                         environment.getTimer(),
                         POLL_INTERVAL,
                         Collections.min(List.of(MAX_EXPORT_WAIT, maxDelay.dividedBy(EXPORT_WAIT_DIVISOR))),
-                        () -> journals.stream().noneMatch(BackupJournal::hasExpiredRecords))
+                        () -> journals.stream().noneMatch(this::awaitsExport))
                 .thenCompose(_ -> {
                     journals.stream().filter(BackupJournal::hasExpiredRecords).forEach(BackupJournal::stopRecording);
                     return CompletableFuture.runAsync(this::deleteObsoleteFiles, this::submitFileTask);
                 });
+    }
+
+    /** The journal of a replica that is no longer the source of its chain gets no further export. */
+    private boolean awaitsExport(BackupJournal journal) {
+        return journal.hasExpiredRecords()
+                && getMonotonicMillis() - journal.getLastExportMillis() < MAX_EXPORT_WAIT.toMillis();
+    }
+
+    long getMonotonicMillis() {
+        return environment.getClock().getMonotonicMillis();
     }
 
     void removeJournal(BackupJournal journal) {

@@ -143,6 +143,20 @@ class BackupJournalTest {
         assertThat(journal.openReader(0, 50)).isEmpty();
     }
 
+    @Test
+    void erasureDoesNotWaitForAJournalThatNoExportReads() {
+        journal.startRecording();
+        appendRecords(50);
+        simulation.runFor(Duration.ofMinutes(1));
+        journal.expireRecords();
+
+        CompletableFuture<?> erasure = journals.eraseExpiredRecords();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(erasure).isCompleted();
+        assertThat(listFiles()).isEmpty();
+    }
+
     private void appendRecords(int recordCount) {
         for (int count = 0; count < recordCount; count++) {
             byte[] content = new byte[random.nextInt(random.nextInt(20) == 0 ? 200_000 : 10_000)];

@@ -570,7 +570,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         if (!isTransitionTarget()) {
             return State.SERVING;
         }
-        if (follower.getLagMillis() > MAX_CUT_OVER_LAG_MILLIS || !openStore.isReadyForCutOver()) {
+        // A restore splits empty partitions that already refuse the feed.
+        boolean isPartitionEmpty =
+                tracker.getStartVersion() == 0 && database.getCheckpoint().getAppliedVersion() == 0;
+        if ((follower.getLagMillis() > MAX_CUT_OVER_LAG_MILLIS && !isPartitionEmpty)
+                || !openStore.isReadyForCutOver()) {
             return State.CATCHING_UP;
         }
         if (!cutOverFlushStarted) {

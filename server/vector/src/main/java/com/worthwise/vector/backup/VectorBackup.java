@@ -42,7 +42,7 @@ public final class VectorBackup implements BackupReplica {
     /** With a larger backlog, an export does not advance the chain's version. */
     private static final int MAX_EXAMINED_PENDING_COUNT = 4096;
 
-    /** An erasure deletes the loaded vectors of a replica with rows, if no restore has used them for this long. */
+    /** An erasure deletes the loaded vectors if no restore has used them for this long. */
     private static final Duration LOAD_IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     private final ReplicaHandle replica;
@@ -112,15 +112,21 @@ public final class VectorBackup implements BackupReplica {
         return found;
     }
 
-    /** Expires the journal, and deletes the vectors that a rebuild or an interrupted restore has left. Call it on the replica's loop. */
+    /**
+     * Expires the journal, and deletes the vectors that a rebuild or an interrupted restore has left. Throws UNAVAILABLE while a
+     * restore can still need them, because they can be those of deleted documents. Call it on the replica's loop.
+     */
     public void eraseIdleVectors() {
-        journal.expireRecords();
-        boolean isIdle = replica.getAppliedVersion() > 0
-                && environment.getClock().getMonotonicMillis() - lastUseMillis >= LOAD_IDLE_TIMEOUT.toMillis();
+        long idleMillis = environment.getClock().getMonotonicMillis() - lastUseMillis;
         boolean isRebuilt = loadedByRebuild && replica.getState() == StoreReplicaStatus.State.SERVING;
-        if (isIdle || isRebuilt) {
-            deleteLoadedVectors(KeyRanges.ALL_KEYS);
+        if (hasLoadedVectors && !isRebuilt && idleMillis < LOAD_IDLE_TIMEOUT.toMillis()) {
+            throw new RpcException(
+                    RpcStatus.UNAVAILABLE,
+                    "the replica keeps the vectors of a restore until that ends, or has not used them for "
+                            + LOAD_IDLE_TIMEOUT.toMinutes() + " minutes");
         }
+        deleteLoadedVectors(KeyRanges.ALL_KEYS);
+        journal.expireRecords();
     }
 
     /** Loads the range's vectors from the cluster's own backup, also again after a restart. Call it on the replica's loop. */

@@ -16,12 +16,14 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,6 +86,20 @@ final class BackupCluster {
                     Map.of(
                             "text",
                             createText(IntStream.range(8 * index, 8 * index + 8).toArray())));
+        }
+    }
+
+    /** Each page has one chunk, and 80 KB of readers. */
+    void putLargePages(String workspaceId, int pageCount, RandomGenerator random) {
+        for (int index = 0; index < pageCount; index++) {
+            List<String> readers = Stream.generate(() -> {
+                        byte[] name = new byte[100];
+                        random.nextBytes(name);
+                        return HexFormat.of().formatHex(name);
+                    })
+                    .limit(400)
+                    .toList();
+            putDocument(workspaceId, "page-" + index, new TreeMap<>(Map.of("text", "large", "readers", readers)));
         }
     }
 

@@ -134,6 +134,35 @@ class BackupPaceSimulationTest {
         assertThat(target.countEmbeddedChunks()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionErasesTheVectorsOfACancelledRestore(boolean missesUnload) {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putDocument("notes", SECRET, Map.of("text", "a page"));
+        String time = source.flushBackup();
+        source.requireSuccess("DELETE", "/v1/workspaces/notes", null);
+        source.dropJobs(job -> job.getReplayWorkspace().getRestoreId() != 0 || (missesUnload && job.hasUnload()));
+        String restoreId =
+                source.startOperation("restores", RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        source.waitForOperation(restoreId, operation -> operation.detail().contains("writing the documents"));
+        source.restoreBackup(new RestoreRequest(null, null, false, false, "notes", null, false, true));
+        source.dropJobs(job -> missesUnload && job.hasUnload());
+        assertThat(source.waitForOperation(restoreId, _ -> false).orElseThrow().state())
+                .isEqualTo("failed");
+
+        if (missesUnload) {
+            String compactionId = source.startOperation("compactions", Map.of());
+            source.cluster.waitFor(Duration.ofMinutes(10));
+            assertThat(source.waitForOperation(compactionId, _ -> false)
+                            .orElseThrow()
+                            .detail())
+                    .contains("keeps the vectors of a restore");
+        }
+
+        source.requireOutcome("succeeded", "compactions", Map.of());
+        assertThat(listPathsWithSecret(source)).isEmpty();
+    }
+
     private static List<String> listPathsWithSecret(BackupCluster source) {
         SimulatedDisk disk = source.cluster.getSimulation().getDisk(SimulatedCluster.getAddress("node-1"));
         return disk.listPaths().stream()

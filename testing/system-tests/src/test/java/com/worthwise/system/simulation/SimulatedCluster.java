@@ -46,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,8 @@ public final class SimulatedCluster implements TestCluster {
     private final Map<String, Duration> clockOffsets = new HashMap<>();
     private final Set<String> destroyedNames = new HashSet<>();
     private final List<Counter> counters = new ArrayList<>();
-    private final List<String> seedAddresses;
+    private List<String> seedAddresses;
+    private Duration commonClockOffset = Duration.ZERO;
     private Settings settings;
     private final SimulatedNode clientNode;
     private final ClusterOperator operator;
@@ -108,10 +110,7 @@ public final class SimulatedCluster implements TestCluster {
                 defineNode(roleAndCount[0]);
             }
         }
-        seedAddresses = listNodes("log").stream()
-                .limit(3)
-                .map(SimulatedCluster::getAddress)
-                .toList();
+        updateSeeds();
         Map<String, String> values = new TreeMap<>(Map.of(
                 "embedder.document_url",
                 "http://embedder:1" + FakeEmbedderHandler.DOCUMENT_PATH,
@@ -177,6 +176,25 @@ public final class SimulatedCluster implements TestCluster {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Makes the first three log nodes that are not destroyed the seeds of the nodes that start from now on. */
+    public void updateSeeds() {
+        seedAddresses = listNodes("log").stream()
+                .limit(3)
+                .map(SimulatedCluster::getAddress)
+                .toList();
+    }
+
+    /** Sets the wall clocks of the clients and of all present and later nodes to that of the clients of {@code other}. */
+    public void adoptWallClock(SimulatedCluster other) {
+        Duration offset = Duration.ofMillis(other.clientNode.getWallClockMillis() - clientNode.getWallClockMillis());
+        commonClockOffset = commonClockOffset.plus(offset);
+        clientNode.jumpWallClock(offset);
+        rolesByName.keySet().stream()
+                .map(this::findProcess)
+                .filter(Objects::nonNull)
+                .forEach(process -> process.jumpWallClock(offset));
     }
 
     /** Lets nodes read their history directories from now on. By default each start has lost it, which is the worst case. */
@@ -291,7 +309,7 @@ public final class SimulatedCluster implements TestCluster {
                 counters.add(counter);
             }
         });
-        process.jumpWallClock(clockOffsets.getOrDefault(name, Duration.ZERO));
+        process.jumpWallClock(commonClockOffset.plus(clockOffsets.getOrDefault(name, Duration.ZERO)));
         NodeDescriptor descriptor = NodeDescriptor.newBuilder()
                 .setName(name)
                 .addAllRoles(rolesByName.get(name))

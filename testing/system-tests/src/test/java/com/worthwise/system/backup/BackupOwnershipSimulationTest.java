@@ -1,0 +1,126 @@
+package com.worthwise.system.backup;
+
+import static com.worthwise.system.backup.BackupCluster.URL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.simulator.SimulatedObjectStore;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Several coordinators or clusters use one backup. All times are virtual. */
+@Execution(ExecutionMode.CONCURRENT)
+class BackupOwnershipSimulationTest {
+    private static final RestoreRequest RESTORE = RestoreRequest.ofCluster(URL, null, false);
+
+    private final SimulatedObjectStore bucket = new SimulatedObjectStore();
+
+    /** The copy of the log has four objects, and takes about two minutes. */
+    @Test
+    void firstBackupOutlastsElectionsOfTheController() {
+        BackupCluster source = new BackupCluster(
+                1,
+                "log=5,text=1,metadata=1,vector=1,gateway=1",
+                bucket,
+                "log.initial_partition_count",
+                "1",
+                "backup.max_bytes_per_second",
+                "64KiB");
+        source.putPages("notes", 5);
+        source.putLargePages("large", 100, new SplittableRandom(1));
+        source.waitUntilEmbedded();
+        source.changeBackupUrl(URL);
+        source.cluster.stopNodes(source.listAllNodes());
+        source.listAllNodes().forEach(source.cluster::startNode);
+        List<String> memberNames = source.operator.waitUntilHealthy().shards().stream()
+                .filter(shard -> shard.store().equals("log"))
+                .flatMap(shard -> shard.replicas().stream())
+                .map(replica -> replica.node())
+                .toList();
+        List<String> otherNames = source.cluster.listNodes("log").stream()
+                .filter(name -> !memberNames.contains(name))
+                .toList();
+        source.cluster.waitFor(Duration.ofSeconds(20));
+        Counter vectorBytes =
+                source.cluster.findProcess("vector-1").getMeterRegistry().counter("worthwise.backup.uploaded");
+        double finishedVectorBytes = vectorBytes.count();
+        int electionCount = 0;
+
+        while (source.getStatus().newestTime() == null && electionCount < 20) {
+            source.electControllerLeader(otherNames.get(electionCount++ % otherNames.size()));
+            source.cluster.waitFor(Duration.ofSeconds(5));
+        }
+
+        assertThat(electionCount).isBetween(3, 19);
+        source.flushBackup();
+        assertThat(vectorBytes.count()).isPositive().isEqualTo(finishedVectorBytes);
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+    }
+
+    @Test
+    void serverThatReplacesObjectsGetsNoManifestAndNoClaim() {
+        bucket.setConditional(false);
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putPages("notes", 1);
+
+        assertThat(source.requireOutcome("failed", "backup/flushes", Map.of())).contains("ignores If-None-Match");
+        assertThat(source.getStatus().state()).isEqualTo("failing");
+        assertThat(bucket.getObjects().keySet()).noneMatch(name -> name.startsWith("manifests/"));
+
+        bucket.setConditional(true);
+        source.flushBackup();
+        bucket.setConditional(false);
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        assertThat(target.requireOutcome("failed", "restores", RestoreRequest.ofCluster(URL, null, true)))
+                .contains("ignores If-None-Match", "not taken over");
+        target.restoreBackup(RESTORE);
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+    }
+
+    @Test
+    void restoreSplitsItsPartitionsAlthoughACutOverIsDelayed() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putPages("notes", 1);
+        source.flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=3", bucket, "log.initial_partition_count", "1");
+        target.cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof ChangePartitionRequest change && change.hasCommitTransitionId())) {
+                deliver.accept(message.payload());
+            }
+        });
+        String operationId = target.startOperation("restores", RESTORE);
+        target.cluster.waitFor(Duration.ofSeconds(10));
+        target.cluster.getSimulation().getNetwork().removeInterceptor();
+
+        target.cluster.waitFor(Duration.ofMinutes(1));
+
+        assertThat(target.waitForOperation(operationId, _ -> true).orElseThrow().state())
+                .isEqualTo("succeeded");
+    }
+
+    @Test
+    void twoClustersFromOneRestorePointIssueDifferentVersions() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putPages("notes", 1);
+        source.flushBackup();
+
+        assertThat(IntStream.of(2, 3).mapToObj(seed -> {
+                    BackupCluster target = new BackupCluster(seed, "all=1", bucket);
+                    target.restoreBackup(RESTORE);
+                    return target.requireSuccess("DELETE", "/v1/workspaces/notes", null)
+                            .required("version")
+                            .asLong();
+                }))
+                .doesNotHaveDuplicates();
+    }
+}
