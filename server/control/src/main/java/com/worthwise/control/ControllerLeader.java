@@ -55,6 +55,7 @@ import com.worthwise.protocol.message.VersionStatus;
 import com.worthwise.routing.health.ClusterProblems;
 import com.worthwise.routing.health.ProblemMonitor;
 import com.worthwise.routing.node.NodeTimeline;
+import com.worthwise.routing.queue.GatewayLoads;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -95,8 +96,9 @@ final class ControllerLeader {
     private final Supplier<Optional<NodeProblem>> backupProblemSource;
     private long nextProblemCheckMillis;
     private boolean awaitsRestore;
-    private boolean clusterOverloaded;
-    private final Map<String, Long> overloadEndMillisByGateway = new HashMap<>();
+    private final GatewayLoads gatewayLoads = new GatewayLoads();
+    private GatewayLoads.Summary gatewaySummary = GatewayLoads.Summary.UNKNOWN;
+    private long overloadEndMillis = Long.MIN_VALUE;
     private Map<String, Long> silentNodeEpochs = Map.of();
     private List<String> declaredLostAddresses = List.of();
 
@@ -157,9 +159,12 @@ final class ControllerLeader {
         apiKeys.recordHeartbeat(node);
         bootstrap.recordHeartbeat(heartbeat);
         context.metrics.heartbeats.increment();
-        if (heartbeat.getOverloaded()) {
-            overloadEndMillisByGateway.put(
-                    node.getAddress(), context.getNowMillis() + context.limits.loadWindowMillis());
+        if (node.getRolesList().contains(Role.GATEWAY)) {
+            gatewayLoads.recordReport(
+                    node.getAddress(),
+                    heartbeat.getOverloaded(),
+                    heartbeat.getAdmissionLimit(),
+                    context.getNowMillis());
         }
         timelines.recordHeartbeat(heartbeat);
         heartbeat.getPartitionReplicasList().forEach(status -> partitions.recordStatus(node.getAddress(), status));
@@ -173,7 +178,8 @@ final class ControllerLeader {
                 .setLimitsDigest(context.state.getLimits().getDigest())
                 .setFault(registry.getFault(node.getAddress()))
                 .setAwaitsRestore(awaitsRestore)
-                .setClusterOverloaded(clusterOverloaded)
+                .setClusterOverloaded(gatewaySummary.overloaded())
+                .setMinAdmissionLimit(gatewaySummary.minLimit())
                 .setDrained(stored != null && stored.getDrained() && !stored.getLost())
                 .setReembeddingIndex(context.state.getReembeddingIndex())
                 .setVersions(upgrades.getVersions())
@@ -352,6 +358,10 @@ final class ControllerLeader {
 
     private void runRound() {
         context.schedule(PLANNING_INTERVAL, this::runRound);
+        gatewaySummary = gatewayLoads.computeSummary(context.getNowMillis());
+        if (gatewaySummary.overloaded()) {
+            overloadEndMillis = context.getNowMillis() + context.limits.loadWindowMillis();
+        }
         if (context.refreshSettings()) {
             registry.readDelays();
         }
@@ -414,7 +424,6 @@ final class ControllerLeader {
         }
         context.metrics.updateShardGauges(partitionViews);
         List<ClusterView.NodeView> nodeViews = registry.createViews(operations.listDrainingAddresses());
-        clusterOverloaded = isClusterOverloaded(nodeViews);
         ClusterView view = new ClusterView(
                 nodeViews,
                 partitionViews,
@@ -423,19 +432,10 @@ final class ControllerLeader {
                 operations.listPendingSplits(),
                 operations.listUnsplittableStepTargets(),
                 context.getNowMillis() - registry.getLastResizeMillis() >= spreadDelayMillis,
-                clusterOverloaded);
+                context.getNowMillis() < overloadEndMillis);
         Planner.Plan plan = Planner.planSteps(view, context.limits);
         context.metrics.planningRounds.increment();
         context.metrics.plannerVisits.increment((double) plan.visitCount());
         budget.selectSteps(plan, context.getNowMillis()).forEach(steps::startStep);
-    }
-
-    /** One gateway is overloaded also if only its own node is hot, and then balancing is the remedy. */
-    private boolean isClusterOverloaded(List<ClusterView.NodeView> nodes) {
-        overloadEndMillisByGateway.values().removeIf(endMillis -> endMillis <= context.getNowMillis());
-        return 2L * overloadEndMillisByGateway.size()
-                > nodes.stream()
-                        .filter(node -> node.roles().contains(Role.GATEWAY))
-                        .count();
     }
 }

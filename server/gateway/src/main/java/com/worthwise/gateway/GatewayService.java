@@ -29,6 +29,7 @@ import com.worthwise.routing.PartitionRoute;
 import com.worthwise.routing.node.DirectoryCache;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.node.RoleService;
+import com.worthwise.routing.queue.GatewayLoads;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.http.HttpHandler;
@@ -102,12 +103,13 @@ public final class GatewayService implements RoleService, HttpHandler {
         context.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void addToHeartbeat(HeartbeatRequest.Builder heartbeat) {
-                heartbeat.setOverloaded(admission.isOverloaded());
+                heartbeat.setOverloaded(admission.isOverloaded()).setAdmissionLimit(admission.getUsedLimit());
             }
 
             @Override
             public void handleHeartbeatResponse(HeartbeatResponse response) {
-                admission.setClusterOverloaded(response.getClusterOverloaded());
+                admission.applySummary(
+                        new GatewayLoads.Summary(response.getClusterOverloaded(), response.getMinAdmissionLimit()));
             }
         });
     }

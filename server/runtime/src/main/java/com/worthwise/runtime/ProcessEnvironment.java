@@ -284,15 +284,16 @@ public final class ProcessEnvironment implements NodeEnvironment {
                 Integer.getInteger(OWN_CORE_COUNT_PROPERTY, Runtime.getRuntime().availableProcessors()));
     }
 
-    /** Every thread pays for its own polls, so the defaults are the fewest that keep the node's other cores busy. */
+    /**
+     * Every thread pays for its own polls, so the defaults are low. But on saturated cores a thread runs for only a third of the time
+     * in which it is runnable, and the HTTP threads must then still read and refuse all that arrives.
+     */
     private NetworkThreads createNetworkThreads(Settings settings) {
-        int coreCount = Runtime.getRuntime().availableProcessors();
         int ownCoreCount = getOwnCoreCount();
-        int defaultThreadCount = coreCount < 4 ? 1 : Math.max(2, ownCoreCount / 4);
         int threadCount = settings.get(RuntimeSettings.NETWORK_THREAD_COUNT);
         int searchThreadCount = settings.get(RuntimeSettings.SEARCH_THREAD_COUNT);
         return new NetworkThreads(
-                threadCount > 0 ? threadCount : defaultThreadCount,
+                threadCount > 0 ? threadCount : Math.max(2, ownCoreCount / 2),
                 settings.get(RuntimeSettings.POLL_INTERVAL),
                 searchThreadCount > 0 ? searchThreadCount : Math.max(1, ownCoreCount / 4),
                 settings.get(RuntimeSettings.SEARCH_POLL_INTERVAL),

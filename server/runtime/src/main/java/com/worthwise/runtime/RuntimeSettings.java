@@ -43,7 +43,7 @@ public final class RuntimeSettings {
             0,
             0,
             256,
-            "Threads for HTTP, writes and replication. 0: a quarter of the node's cores, at least 2 on 4 cores or more.");
+            "Threads for HTTP, writes and replication. 0: half of the node's cores, at least 2.");
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration(
             "network.poll_interval",
             "2ms",

@@ -2,6 +2,7 @@ package com.worthwise.gateway.admission;
 
 import com.worthwise.gateway.http.ApiException;
 import com.worthwise.gateway.http.RefusalSource;
+import com.worthwise.routing.queue.GatewayLoads;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import java.time.Duration;
@@ -38,10 +39,12 @@ public final class AdmissionControl {
     private static final long GATEWAY_TARGET_NANOS = 45_000_000;
     private static final long FLOOD_TARGET_NANOS = 10_000_000;
 
-    /** The surge at which an overloaded flow is a flood, beside other workspaces and without them. */
+    /** The surge at which an overloaded flow is a flood. */
     private static final double FLOOD_DEMAND = 2;
 
+    /** The same without other workspaces, and for revocations, which a flood's target would delay although the cluster can serve them. */
     private static final double LONE_FLOOD_DEMAND = 5;
+
     private static final long OTHERS_ACTIVE_NANOS = 2_000_000_000L;
 
     /** A request costs 1, and 1 more for each such part of its body. */
@@ -52,6 +55,12 @@ public final class AdmissionControl {
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
     private static final long IDLE_NANOS = 30_000_000_000L;
+
+    /** Outlasts an election of the controller. */
+    private static final long SUMMARY_NANOS = 3_000_000_000L;
+
+    /** At the ordinary targets the slowest searches take over 200 ms, which is worth it only while it avoids refusals. */
+    private static final double OVERLOAD_TARGET_SHARE = 0.5;
 
     private final Clock clock;
     private final EventLoop timer;
@@ -77,7 +86,8 @@ public final class AdmissionControl {
 
     private boolean checkScheduled;
     private volatile long threadDelayNanos;
-    private volatile boolean clusterOverloaded;
+    private long clusterOverloadEndNanos;
+    private long gatewaySampleNanos;
 
     record FlowKey(String workspaceId, RequestKind kind) {}
 
@@ -139,6 +149,8 @@ public final class AdmissionControl {
         lastPruneNanos = nowNanos;
         lastArrivalNanos = nowNanos - OTHERS_ACTIVE_NANOS;
         lastOtherArrivalNanos = lastArrivalNanos;
+        gatewaySampleNanos = lastArrivalNanos;
+        clusterOverloadEndNanos = nowNanos;
     }
 
     /** Queues a request. Unless its {@link Ticket#getAdmission} fails, the caller must call {@link #finishRequest} after it has run. */
@@ -227,9 +239,17 @@ public final class AdmissionControl {
         threadDelayNanos = delayNanos;
     }
 
-    /** While most gateways refuse requests, this one must not take the latency that its own requests cause for the base. */
-    public void setClusterOverloaded(boolean overloaded) {
-        clusterOverloaded = overloaded;
+    /** Call it for each heartbeat. The limit at most doubles, so that this gateway's own requests can still hold it down. */
+    public synchronized void applySummary(GatewayLoads.Summary summary) {
+        clusterOverloadEndNanos = clock.getMonotonicNanos() + (summary.overloaded() ? SUMMARY_NANOS : 0);
+        gatewayQueue.limit.raiseLimit(Math.min(summary.minLimit(), 2 * gatewayQueue.limit.getLimit()));
+    }
+
+    /** Returns the limit for {@link GatewayLoads#recordReport}. */
+    public synchronized double getUsedLimit() {
+        return clock.getMonotonicNanos() - gatewaySampleNanos < OTHERS_ACTIVE_NANOS
+                ? gatewayQueue.limit.getUsedLimit()
+                : 0;
     }
 
     /** Returns true if most partitions are late, so that the gateway refuses requests for all. */
@@ -340,7 +360,7 @@ public final class AdmissionControl {
             checkScheduled = true;
             timer.schedule(CHECK_INTERVAL, this::checkQueues);
         }
-        Ticket refused = queue.addTicket(ticket, gatewayQueue.isOverloaded(ticket.arrivalNanos));
+        Ticket refused = queue.addTicket(ticket, isShedding(ticket.arrivalNanos));
         if (refused != null) {
             refuseTicket(refused, queue);
         }
@@ -432,7 +452,7 @@ public final class AdmissionControl {
         Partition partition = Objects.requireNonNull(flow.partition);
         AdmissionQueue partitionQueue = partition.getQueue(ticket.kind);
         partitionQueue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
-        if (ticket.kind == RequestKind.READ && gatewayQueue.isOverloaded(nowNanos)) {
+        if (ticket.kind == RequestKind.READ && isShedding(nowNanos)) {
             // The hottest partitions would each take the others' queue for their own base latency.
             partitionQueue.limit.copyBase(gatewayQueue.limit);
         }
@@ -440,23 +460,38 @@ public final class AdmissionControl {
         // Each partition gives as many samples, so a hot one cannot move the median.
         if (search && nowNanos - partition.gatewaySampleNanos >= SHARED_PERIOD_NANOS) {
             partition.gatewaySampleNanos = nowNanos;
+            gatewaySampleNanos = nowNanos;
             gatewayQueue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
             updateLimit(gatewayQueue, GATEWAY_TARGET_NANOS, nowNanos);
         }
     }
 
+    /** Returns true if no queue may absorb a burst, because this gateway or most of them refuse requests for all partitions. */
+    private boolean isShedding(long nowNanos) {
+        return isClusterOverloaded(nowNanos) || gatewayQueue.isOverloaded(nowNanos);
+    }
+
+    private boolean isClusterOverloaded(long nowNanos) {
+        return nowNanos - clusterOverloadEndNanos < 0;
+    }
+
     private void updateLimit(AdmissionQueue queue, long targetNanos, long nowNanos) {
-        boolean overloaded = queue.isOverflowing(nowNanos)
-                || gatewayQueue.isOverflowing(nowNanos)
-                || (clusterOverloaded && queue.equals(gatewayQueue));
-        queue.limit.updateLimit(targetNanos, overloaded, clock.getWallClockMillis(), nowNanos);
+        boolean clusterOverloaded = isClusterOverloaded(nowNanos);
+        queue.limit.updateLimit(
+                clusterOverloaded && targetNanos <= RequestKind.READ.targetDelayNanos
+                        ? (long) (OVERLOAD_TARGET_SHARE * (double) targetNanos)
+                        : targetNanos,
+                clusterOverloaded || queue.isOverflowing(nowNanos) || gatewayQueue.isOverflowing(nowNanos),
+                clock.getWallClockMillis(),
+                nowNanos);
     }
 
     private void updateFlooding(Flow flow, AdmissionQueue queue, long nowNanos) {
         boolean othersActive = !flow.key.workspaceId().equals(lastWorkspaceId)
                 || nowNanos - lastOtherArrivalNanos < OTHERS_ACTIVE_NANOS;
-        boolean flooding = queue.isOverloaded(nowNanos)
-                && queue.getSurge() >= (othersActive || queue.isFlooded() ? FLOOD_DEMAND : LONE_FLOOD_DEMAND);
+        boolean yields = queue.isFlooded() || (othersActive && !flow.key.kind().revokesAccess());
+        boolean flooding =
+                queue.isOverloaded(nowNanos) && queue.getSurge() >= (yields ? FLOOD_DEMAND : LONE_FLOOD_DEMAND);
         if (flooding && !queue.isFlooded()) {
             queue.startFlood(nowNanos);
             LOGGER.info(
@@ -472,7 +507,7 @@ public final class AdmissionControl {
         List<Ticket> decided;
         synchronized (this) {
             long nowNanos = clock.getMonotonicNanos();
-            boolean gatewayOverloaded = gatewayQueue.isOverloaded(nowNanos);
+            boolean gatewayOverloaded = isShedding(nowNanos);
             for (AdmissionQueue queue : List.copyOf(nonEmptyQueues)) {
                 queue.limit.relaxIfStalled(nowNanos);
                 startTickets(queue, nowNanos);

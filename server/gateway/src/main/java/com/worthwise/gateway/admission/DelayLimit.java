@@ -119,6 +119,11 @@ final class DelayLimit {
         return limit;
     }
 
+    /** Returns the part of a finite limit that the current period has used. */
+    double getUsedLimit() {
+        return Double.isInfinite(limit) ? limit : Math.clamp(peakCount, minLimit, limit);
+    }
+
     /** Returns true if the limit has recently been lowered. */
     boolean isCongested(long nowNanos) {
         return nowNanos - congestionEndNanos < 0;

@@ -39,13 +39,17 @@
  * (reads), 8 s (single writes) or 20 s (batches). An overloaded queue holds 15 ms of work and no request for over 50 ms, and refuses the
  * heaviest flows first. That ends after a second in which 95% of the arrivals started.
  *
- * <p>While most gateways' own queues are overloaded, the controller postpones optional copies, and tells all gateways, so that none
- * takes the capacity that the others give up.
+ * <h2>Between gateways</h2>
+ *
+ * <p>Each heartbeat carries the state of the gateway's own queue, and its response the summary of {@code GatewayLoads}. While most of
+ * those queues are overloaded, every queue of every gateway is, the targets of reads are halved, and the controller postpones optional
+ * copies. A gateway also raises its limit towards three quarters of the mean limit, or keeps doubling it while most have none. So one
+ * on a slow machine neither refuses for all the others nor takes its own slowness for an overload.
  *
  * <h2>Floods</h2>
  *
  * <p>Other workspaces wait in the same cores and disks as a flow's running requests. So an overloaded flow that offers twice its highest
- * recent rate beside other workspaces, or five times alone, gets a target of 10 ms, or a quarter above its latency at the lowest limit.
+ * recent rate beside other workspaces, or five times alone or with revocations, gets a target of 10 ms, or a quarter above its latency at the lowest limit.
  * That ends when its rate falls. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
  * gets another trial. The log names it, and {@code worthwise_gateway_throttled_flows} counts the overloaded flows.
  *

@@ -2,6 +2,7 @@ package com.worthwise.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.routing.queue.GatewayLoads;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
@@ -43,7 +44,11 @@ class AdmissionControlTest {
             .toList();
     private final long[] busyUntilNanos = new long[NODE_COUNT];
     private final List<Outcome> outcomes = new ArrayList<>();
+    private final GatewayLoads loads = new GatewayLoads();
     private long extraLatencyNanos;
+
+    /** What the machine of the first gateway adds to its requests. */
+    private long slowGatewayNanos;
 
     private record Request(String workspaceId, int partition, RequestKind kind, long workNanos) {
         int getNode() {
@@ -51,10 +56,11 @@ class AdmissionControlTest {
         }
     }
 
-    private record Outcome(Request request, long arrivalNanos, boolean served, long millis) {}
+    private record Outcome(Request request, int gateway, long arrivalNanos, boolean served, long millis) {}
 
     AdmissionControlTest() {
         IntStream.range(0, NODE_COUNT).forEach(this::schedulePause);
+        exchangeHeartbeats();
     }
 
     @ParameterizedTest
@@ -80,14 +86,33 @@ class AdmissionControlTest {
         assertThat(countServed(select(15, 40, RequestKind.READ)) / 25).isGreaterThan(CAPACITY / 5 * 8 / 10);
         assertThat(countServed(overload) / 25).isGreaterThan(CAPACITY * 9 / 10);
         assertThat(select(0, 50, RequestKind.DELETE)).allMatch(Outcome::served);
-        // The hottest node is always busy, so a pause adds its whole length to that node's queue.
-        assertThat(computePercentile(select(15, 40, RequestKind.READ), 95)).isLessThan(200);
-        assertThat(computePercentile(select(15, 40, RequestKind.READ), 99)).isLessThan(400);
+        assertThat(computePercentile(select(15, 40, RequestKind.READ), 99)).isLessThan(200);
         assertThat(overload.stream()
                         .filter(outcome -> !outcome.served() && outcome.millis() >= 100)
                         .count())
                 .isLessThan(overload.size() / 200);
         assertThat(select(44, 50, _ -> true)).allMatch(Outcome::served);
+        for (int index = 0; index < NODE_COUNT; index++) {
+            int gateway = index;
+            assertThat(countServed(overload.stream()
+                            .filter(outcome -> outcome.gateway() == gateway)
+                            .toList()))
+                    .isGreaterThan(countServed(overload) / NODE_COUNT * 3 / 4);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 60, 80})
+    void gatewayOnASlowMachineRefusesNothingBelowTheCapacity(int extraMillis) {
+        startLoad(CAPACITY * 7 / 10, 60, this::createRequest);
+        // The host withholds its cores at times.
+        for (int second = 0; second < 60; second += 2) {
+            slowGatewayNanos = random.nextInt(2 * extraMillis) * MILLI;
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(countServed(outcomes)).isEqualTo(outcomes.size());
     }
 
     @ParameterizedTest
@@ -190,34 +215,51 @@ class AdmissionControlTest {
     private void scheduleArrival(int index, int rate, long endNanos, IntFunction<Request> createRequest) {
         simulation.schedule(Duration.ofNanos(drawNanos(1000 * MILLI / rate)), () -> {
             if (simulation.getNowNanos() < endNanos) {
-                sendRequest(gateways.get(random.nextInt(NODE_COUNT)), createRequest.apply(index));
+                sendRequest(random.nextInt(NODE_COUNT), createRequest.apply(index));
                 scheduleArrival(index + 1, rate, endNanos, createRequest);
             }
         });
     }
 
-    private void sendRequest(AdmissionControl gateway, Request request) {
+    /** As with the controller, a response reflects the previous round of reports. */
+    private void exchangeHeartbeats() {
+        long nowMillis = simulation.getNowNanos() / MILLI;
+        GatewayLoads.Summary summary = loads.computeSummary(nowMillis);
+        for (int index = 0; index < NODE_COUNT; index++) {
+            AdmissionControl gateway = gateways.get(index);
+            loads.recordReport("gateway:" + index, gateway.isOverloaded(), gateway.getUsedLimit(), nowMillis);
+            gateway.applySummary(summary);
+        }
+        simulation.schedule(Duration.ofMillis(250), this::exchangeHeartbeats);
+    }
+
+    private void sendRequest(int gatewayIndex, Request request) {
+        AdmissionControl gateway = gateways.get(gatewayIndex);
         long arrivalNanos = simulation.getNowNanos();
         Ticket ticket = gateway.admitRequest(request.workspaceId(), request.kind(), request.partition(), 0);
         CompletableFuture<?> admission = ticket.getAdmission();
         (admission == null ? CompletableFuture.completedFuture(request) : admission).whenComplete((_, refusal) -> {
             if (refusal != null) {
-                recordOutcome(request, arrivalNanos, false);
+                recordOutcome(request, gatewayIndex, arrivalNanos, false);
                 return;
             }
             long nowNanos = simulation.getNowNanos();
             int node = request.getNode();
             busyUntilNanos[node] = Math.max(busyUntilNanos[node], nowNanos) + request.workNanos();
-            long idleNanos = extraLatencyNanos + (isSearch(request) ? 2 * MILLI : random.nextLong(10, 50) * MILLI);
+            long gatewayNanos = gatewayIndex == 0 && slowGatewayNanos > 0 ? drawNanos(slowGatewayNanos) : 0;
+            long idleNanos = extraLatencyNanos
+                    + gatewayNanos
+                    + (isSearch(request) ? 2 * MILLI : random.nextLong(10, 50) * MILLI);
             simulation.schedule(Duration.ofNanos(busyUntilNanos[node] - nowNanos + idleNanos), () -> {
-                recordOutcome(request, arrivalNanos, true);
+                recordOutcome(request, gatewayIndex, arrivalNanos, true);
                 gateway.finishRequest(ticket, 0, isSearch(request));
             });
         });
     }
 
-    private void recordOutcome(Request request, long arrivalNanos, boolean served) {
-        outcomes.add(new Outcome(request, arrivalNanos, served, (simulation.getNowNanos() - arrivalNanos) / MILLI));
+    private void recordOutcome(Request request, int gateway, long arrivalNanos, boolean served) {
+        outcomes.add(
+                new Outcome(request, gateway, arrivalNanos, served, (simulation.getNowNanos() - arrivalNanos) / MILLI));
     }
 
     private List<Outcome> select(int startSecond, int endSecond, RequestKind kind) {

@@ -87,7 +87,7 @@ public final class NetworkThreads implements AutoCloseable {
         group = createGroup("network", threadCount, () -> Math.max(pollNanos, loadDelayNanos.getAsLong()));
         priorityGroup = createGroup("network-priority", 1, () -> pollNanos);
         controlGroup = createGroup("network-control", 1, () -> pollNanos);
-        commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 2), () -> loadDelayNanos.getAsLong() / 2);
+        commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 4), () -> loadDelayNanos.getAsLong() / 2);
         searchGroup = createGroup("network-search", searchThreadCount, searchPollInterval::toNanos);
     }
 
