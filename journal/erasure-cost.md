@@ -44,5 +44,5 @@ program or a slow disk is the cause. A node cannot refuse the puts of partitions
 
 Three nodes that were offered 3.3 times what they served, with `erasure.max_delay=120s`, completed nine passes in three minutes, and none was overdue in a sample. They never reached the refusal.
 
-**On nine machines the deadline was still missed.** After an import and ageing at saturation and four minutes of downtime, two nodes were 145 s overdue with a delay of 1,294 s, and moves of text shards blocked their passes.
+**On nine machines the deadline was still missed.** After an import and ageing at saturation and four minutes of downtime, two nodes were 145 s overdue with a delay of 1,294 s, and moves of text shards blocked their passes. [That is fixed](bugs/slow-copy-misses-erasure.md).
 While the first passes after that restart ran, erasure took 543 µs for an edit at 11,000 edits/s. In five minutes at 33,000 edits/s, one node refused 2,651 puts for late work, and none was overdue at the end.

@@ -96,6 +96,11 @@ final class PartitionEraser implements ErasureTarget {
     }
 
     @Override
+    public boolean isBeingCopied() {
+        return openedIncomplete && (!group.isServing() || state.getApplied().copying());
+    }
+
+    @Override
     public CompletableFuture<?> eraseRemovedContent() {
         String leaderAddress = group.getLeaderAddress();
         if (!group.isServing() || leaderAddress.isEmpty()) {

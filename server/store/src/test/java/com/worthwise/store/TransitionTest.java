@@ -90,6 +90,48 @@ class TransitionTest {
     }
 
     @Test
+    void targetWithContentNearItsErasureDeadlineIsErasedBeforeTheCutOver() {
+        for (int replicaId : List.of(1, 2)) {
+            cluster.getNode(replicaId).getDisk().getClusterVersion().raiseVersions(5, 5);
+            eraseReplica(replicaId);
+        }
+        long erasedMillis = getErasedBeforeMillis(1);
+        prepareMove();
+        cluster.getNode(3).jumpWallClock(Duration.ofHours(22));
+
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(getErasedBeforeMillis(3)).isPositive().isBetween(erasedMillis, getErasedBeforeMillis(2));
+        assertThat(cluster.hasState(3, State.CATCHING_UP)).isTrue();
+
+        eraseReplica(3);
+        cluster.waitForState(3, State.READY_FOR_CUT_OVER);
+    }
+
+    @Test
+    void cancelledCopyStartsAgainAndEnds() {
+        prepareMove();
+        cluster.simulation.runUntil("rows have arrived", TIMEOUT, () -> cluster.getCounter(3, "copied.bytes") > 0);
+
+        cluster.getService(3).listErasureTargets().getFirst().cancelCopy();
+        cluster.waitForState(3, State.READY_FOR_CUT_OVER);
+        cluster.getService(3).listErasureTargets().getFirst().cancelCopy();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getCounter(3, "rebuilds")).isOne();
+        cluster.commitTransition();
+        cluster.assertConverged();
+    }
+
+    private void eraseReplica(int replicaId) {
+        cluster.simulation.waitForResult(
+                cluster.getService(replicaId).listErasureTargets().getFirst().eraseRemovedContent());
+    }
+
+    private long getErasedBeforeMillis(int replicaId) {
+        return cluster.getService(replicaId).listErasureTargets().getFirst().getErasedBeforeMillis();
+    }
+
+    @Test
     void oldDiskOfRetiredReplicaNeverServes() {
         SimulatedDisk oldDisk = cluster.simulation.getDisk(getAddress(2)).createCopy();
         cluster.getNode(2).crash();

@@ -80,6 +80,13 @@ final class FileExporter {
         sources.put(owner, findDatabase);
     }
 
+    void closeExports() {
+        for (long exportId : exportsById.keySet()) {
+            LOGGER.warn("closing an export, because its files would miss erasure.max_delay: exportId={}", exportId);
+            closeExport(exportId);
+        }
+    }
+
     private <R> CompletableFuture<R> callWithDatabase(DatabaseSelector selector, Function<CheckpointSource, R> task) {
         var findDatabase = sources.get(selector.getOwnerCase());
         if (findDatabase == null) {

@@ -50,7 +50,6 @@ public final class FileImport implements AutoCloseable {
 
     private final Consumer<String> verifyDatabase;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
-    private final CompletableFuture<Boolean> released;
     private volatile @Nullable FileDownload download;
     private volatile boolean closed;
     private int roundCount;
@@ -63,7 +62,6 @@ public final class FileImport implements AutoCloseable {
         this.selectorsByAddress = new LinkedHashMap<>(selectorsByAddress);
         this.verifyDatabase = verifyDatabase;
         environment = transfers.environment;
-        released = transfers.registerTransfer();
     }
 
     /**
@@ -90,6 +88,7 @@ public final class FileImport implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        CompletableFuture<Boolean> released = transfers.registerTransfer();
         result.whenCompleteAsync(
                 (_, _) -> {
                     deleteFiles();

@@ -96,7 +96,12 @@ public final class FileTransfers {
         return fileImport;
     }
 
-    /** Completes when the transfers that run now have released their files, or fails with UNAVAILABLE after a timeout. */
+    /** Ends the running export. Its target deletes what it has received, and tries another source or copies rows. */
+    public void closeExports() {
+        exporter.closeExports();
+    }
+
+    /** Completes when the present exports and closed imports have released their files, or fails with UNAVAILABLE after a timeout. */
     public CompletableFuture<?> waitForRunningTransfers() {
         CompletableFuture<?>[] transfers;
         synchronized (runningTransfers) {
@@ -106,7 +111,7 @@ public final class FileTransfers {
                 CompletableFuture.allOf(transfers),
                 environment.getTimer(),
                 ERASURE_WAIT_TIMEOUT,
-                () -> new RpcException(RpcStatus.UNAVAILABLE, "files are being copied from or to this node"));
+                () -> new RpcException(RpcStatus.UNAVAILABLE, "files are being copied from this node"));
     }
 
     /** Returns the future that a transfer completes once it has released its files. */

@@ -18,7 +18,7 @@
  * </ol>
  *
  * <p>After a failure the target tries the next source, and finally copies rows. A restart of either side discards the
- * progress. An erasure on either node waits for the running copies.
+ * progress. An erasure waits for the running export, and closes it shortly before its deadline.
  *
  * <p>A node sends one database and receives one at a time, because each copy must replay the writes of its own
  * duration. Unless {@code copy.max_bytes_per_second} is set, the rate is that of the node's {@code BackgroundBudget}.

@@ -248,7 +248,13 @@ public final class VectorStoreFactory implements StoreFactory {
     private static RowFormat createRowFormat(VectorCodec codec) {
         return new RowFormat(
                 StoredFormat.VECTOR_ROWS,
-                Map.of(1, new ExtentMigration(codec, MIGRATION_BATCH_BYTES), 2, RowMigration.COMPATIBLE));
+                Map.of(
+                        1,
+                        new ExtentMigration(codec, MIGRATION_BATCH_BYTES),
+                        2,
+                        RowMigration.COMPATIBLE,
+                        3,
+                        RowMigration.COMPATIBLE));
     }
 
     @Override

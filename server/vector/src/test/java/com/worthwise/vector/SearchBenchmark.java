@@ -75,7 +75,14 @@ public final class SearchBenchmark {
                 new ExtentContext(
                         disk, loop, loop, codec, () -> sectionCacheBytes, 64 << 20, Integer.MAX_VALUE, metrics),
                 new RowFormat(
-                        StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(codec, 1), 2, RowMigration.COMPATIBLE)),
+                        StoredFormat.VECTOR_ROWS,
+                        Map.of(
+                                1,
+                                new ExtentMigration(codec, 1),
+                                2,
+                                RowMigration.COMPATIBLE,
+                                3,
+                                RowMigration.COMPATIBLE)),
                 "replica",
                 List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }

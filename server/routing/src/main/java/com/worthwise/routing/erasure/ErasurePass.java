@@ -142,7 +142,7 @@ final class ErasurePass {
         }
     }
 
-    private boolean needsErasure(ErasureTarget target) {
+    boolean needsErasure(ErasureTarget target) {
         return !erasedTargets.contains(target) && target.mayHoldKeys(range);
     }
 

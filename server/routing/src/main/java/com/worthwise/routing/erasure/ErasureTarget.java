@@ -27,6 +27,22 @@ public interface ErasureTarget {
         return false;
     }
 
+    /**
+     * Returns a wall clock time such that the files hold nothing that was removed before it, or 0 if none is known. A copy inherits
+     * the time of its source.
+     */
+    default long getErasedBeforeMillis() {
+        return 0;
+    }
+
+    /** Returns true while the replica is a copy that has not served yet. */
+    default boolean isBeingCopied() {
+        return false;
+    }
+
+    /** Deletes or closes the files of an unfinished copy, if there is one, because their deadline is near. The copy starts again. */
+    default void cancelCopy() {}
+
     /** Returns true for files that the other targets write to, so that they must be erased after those. */
     default boolean isShared() {
         return false;

@@ -1,7 +1,6 @@
 package com.worthwise.routing.erasure;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ErasureRecord;
@@ -39,17 +38,6 @@ public final class NodeEraser implements ControllerLink.Participant {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeEraser.class);
     private static final String RECORD_PATH = "erasure";
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-    private static final long MIN_RESERVE_MILLIS = Duration.ofHours(1).toMillis();
-    /** A received replica waits for this share of the delay, so that its rewrite avoids the load that moved it. */
-    private static final int RECEIPT_DELAY_DIVISOR = 48;
-
-    /**
-     * Each move would restart that wait. So it also ends at each multiple of this share of the delay, which is the same instant on
-     * all nodes, once the replica has waited for the minimum share.
-     */
-    private static final int RECEIPT_PERIOD_DIVISOR = 24;
-
-    private static final int MIN_RECEIPT_DELAY_DIVISOR = 288;
     private static final long WAIT_LOG_INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
 
     private static final int PERIODIC_CONCURRENCY = 2;
@@ -59,6 +47,7 @@ public final class NodeEraser implements ControllerLink.Participant {
     private final Supplier<List<ErasureTarget>> targetSource;
     private final EventLoop loop;
     private final Counter completedPasses;
+    private final ErasureAges ages;
     private final long maxDelayMillis;
     private final long waitLogIntervalMillis;
     private final IntervalLimiter waitLogLimiter;
@@ -74,7 +63,9 @@ public final class NodeEraser implements ControllerLink.Participant {
     private long repeatElapsedMillis;
 
     private @Nullable ErasurePass receiptPass;
-    private ReceivedReplicas receivedReplicas = new ReceivedReplicas(List.of(), 0, 0);
+    private ReceivedReplicas receivedReplicas;
+    private volatile long receivedErasedBeforeMillis = Long.MAX_VALUE;
+    private boolean exportsCancelled;
 
     private record RequestedPass(String operationId, ErasurePass pass) {}
 
@@ -86,8 +77,9 @@ public final class NodeEraser implements ControllerLink.Participant {
         completedPasses = Counter.builder("worthwise.erasure.passes")
                 .description("Completed erasures of all replicas of the node")
                 .register(environment.getMeterRegistry());
-        maxDelayMillis =
-                environment.getSettings().get(ClusterSettings.ERASURE_MAX_DELAY).toMillis();
+        ages = ErasureAges.fromSettings(environment.getSettings());
+        maxDelayMillis = ages.maxDelayMillis();
+        receivedReplicas = new ReceivedReplicas(ages, List.of(), 0, 0);
         waitLogIntervalMillis = Math.min(WAIT_LOG_INTERVAL_MILLIS, maxDelayMillis / 8);
         waitLogLimiter = new IntervalLimiter(waitLogIntervalMillis);
         jitterMillis = environment.createRandom().nextLong(maxDelayMillis / 12 + 1);
@@ -99,14 +91,18 @@ public final class NodeEraser implements ControllerLink.Participant {
     /** Reads the record of the last pass, which blocks on the disk, and starts the timer. */
     public void start() {
         loadRecord();
-        receivedReplicas = new ReceivedReplicas(targetSource.get(), record.getReceiptWallClockMillis(), getNowMillis());
+        receivedReplicas =
+                new ReceivedReplicas(ages, targetSource.get(), record.getReceiptWallClockMillis(), getNowMillis());
         Gauge.builder("worthwise.erasure.overdue.seconds", () -> getOverdueMillis() / 1000.0)
                 .description("Time by which the node's last complete erasure is older than erasure.max_delay")
                 .register(environment.getMeterRegistry());
         loop.scheduleRepeatedly(CHECK_INTERVAL, () -> {
+            receivedReplicas.updateTargets(targetSource.get(), getNowMillis());
             advanceRequestedPass();
             advancePeriodicPass();
             advanceReceiptPass();
+            receivedReplicas.cancelExpiringCopies(getNowMillis());
+            cancelExpiringExports();
             logWaitReason();
             updateBlockedReason();
         });
@@ -149,12 +145,6 @@ public final class NodeEraser implements ControllerLink.Participant {
                         "the erasure is " + overdueMillis / 1000 + " s later than erasure.max_delay allows"));
     }
 
-    /** Content that is removed just after one pass has started must be gone when the next one ends. */
-    static long computeIntervalMillis(long maxDelayMillis, long lastDurationMillis) {
-        long reserveMillis = Math.max(maxDelayMillis / 4, Math.min(maxDelayMillis / 2, MIN_RESERVE_MILLIS));
-        return Math.max(maxDelayMillis / 4, maxDelayMillis - Math.max(reserveMillis, 2 * lastDurationMillis));
-    }
-
     private void handleRequest(ErasureRequest request) {
         RequestedPass current = requested;
         if (current != null) {
@@ -167,7 +157,11 @@ public final class NodeEraser implements ControllerLink.Participant {
                 ? null
                 : new RequestedPass(
                         request.getOperationId(),
-                        createPass(Keys.getPrefixRange(request.getWorkspaceKey()), REQUESTED_CONCURRENCY, _ -> true));
+                        createPass(
+                                targetSource,
+                                Keys.getPrefixRange(request.getWorkspaceKey()),
+                                REQUESTED_CONCURRENCY,
+                                _ -> true));
         advanceRequestedPass();
     }
 
@@ -187,15 +181,16 @@ public final class NodeEraser implements ControllerLink.Participant {
         if (pass == null) {
             // After the wall clock was set back, the true age is unknown.
             long ageMillis = getAgeMillis();
-            if (ageMillis >= computeIntervalMillis(maxDelayMillis, record.getDurationMillis()) - jitterMillis
+            if (ageMillis >= ages.computeIntervalMillis(record.getDurationMillis()) - jitterMillis
                     || ageMillis < -maxDelayMillis / 8) {
                 ErasureSchedule schedule = new ErasureSchedule(
                         environment.getClock(),
                         environment.getBackgroundBudget(),
-                        targetSource.get(),
+                        listPeriodicTargets(),
                         maxDelayMillis,
                         ageMillis < 0 ? 0 : maxDelayMillis - ageMillis);
-                periodicPass = createPass(KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY, schedule::tryStartErasure);
+                periodicPass = createPass(
+                        this::listPeriodicTargets, KeyRanges.ALL_KEYS, PERIODIC_CONCURRENCY, schedule::tryStartErasure);
                 repeatElapsedMillis = 0;
                 periodicPass.startErasures();
             }
@@ -219,25 +214,23 @@ public final class NodeEraser implements ControllerLink.Participant {
     }
 
     private void advanceReceiptPass() {
-        receivedReplicas.updateTargets(targetSource.get(), getNowMillis());
-        if (receiptPass == null
-                && receivedReplicas.findOldestReceiptMillis().orElse(Long.MAX_VALUE) <= computeDueReceiptMillis()) {
-            receiptPass = new ErasurePass(
-                    environment.getClock(),
-                    loop,
-                    () -> receivedReplicas.listTargets(computeDueReceiptMillis()),
+        if (receiptPass == null && receivedReplicas.hasDueTarget(getNowMillis())) {
+            receiptPass = createPass(
+                    () -> receivedReplicas.listDueTargets(getNowMillis()),
                     KeyRanges.ALL_KEYS,
                     PERIODIC_CONCURRENCY,
                     _ -> true);
         }
         if (receiptPass != null) {
             receiptPass.startErasures();
-            if (receiptPass.isComplete()) {
-                receivedReplicas.removeErasedTargets(receiptPass);
+            boolean complete = receiptPass.isComplete();
+            receivedReplicas.removeErasedTargets(receiptPass);
+            if (complete) {
                 receiptPass.cancelPass();
                 receiptPass = null;
             }
         }
+        receivedErasedBeforeMillis = receivedReplicas.findErasedBeforeMillis(_ -> true);
         long receiptMillis = receivedReplicas.findOldestReceiptMillis().orElse(0);
         if (receiptMillis != record.getReceiptWallClockMillis()) {
             record = record.toBuilder().setReceiptWallClockMillis(receiptMillis).build();
@@ -245,15 +238,23 @@ public final class NodeEraser implements ControllerLink.Participant {
         }
     }
 
-    /** Returns the time up to which received replicas are due. */
-    private long computeDueReceiptMillis() {
-        long nowMillis = getNowMillis();
-        long periodElapsedMillis = Math.floorMod(nowMillis, Math.max(1, maxDelayMillis / RECEIPT_PERIOD_DIVISOR));
-        return nowMillis
-                - Math.clamp(
-                        periodElapsedMillis,
-                        maxDelayMillis / MIN_RECEIPT_DELAY_DIVISOR,
-                        maxDelayMillis / RECEIPT_DELAY_DIVISOR);
+    /** Closes the exports of this node, once, when content that they can hold is about to miss its deadline. */
+    private void cancelExpiringExports() {
+        long erasedBeforeMillis = Math.min(
+                record.getStartWallClockMillis(),
+                receivedReplicas.findErasedBeforeMillis(target -> !target.isBeingCopied()));
+        boolean expiring = getNowMillis() - erasedBeforeMillis >= ages.getCopyLimitMillis();
+        if (expiring && !exportsCancelled) {
+            targetSource.get().stream().filter(ErasureTarget::isShared).forEach(ErasureTarget::cancelCopy);
+        }
+        exportsCancelled = expiring;
+    }
+
+    /** An unfinished copy has the deadline of its source's content, and must not keep the node's own replicas from counting as erased. */
+    private List<ErasureTarget> listPeriodicTargets() {
+        return targetSource.get().stream()
+                .filter(target -> !receivedReplicas.isUnfinishedCopy(target))
+                .toList();
     }
 
     private void updateBlockedReason() {
@@ -281,20 +282,21 @@ public final class NodeEraser implements ControllerLink.Participant {
         }
     }
 
-    /** The source of a received replica can have been about to start a pass. */
     private long getOverdueMillis() {
-        long receiptMillis = record.getReceiptWallClockMillis();
-        long receivedAgeMillis =
-                receiptMillis == 0 ? 0 : getNowMillis() - receiptMillis + computeIntervalMillis(maxDelayMillis, 0);
-        return Math.max(0, Math.max(getAgeMillis(), receivedAgeMillis) - maxDelayMillis);
+        long erasedBeforeMillis = Math.min(record.getStartWallClockMillis(), receivedErasedBeforeMillis);
+        return Math.max(0, getNowMillis() - erasedBeforeMillis - maxDelayMillis);
     }
 
     private long getNowMillis() {
         return environment.getClock().getWallClockMillis();
     }
 
-    private ErasurePass createPass(KeyRange range, int maxRunningCount, Predicate<ErasureTarget> startPermit) {
-        return new ErasurePass(environment.getClock(), loop, targetSource, range, maxRunningCount, startPermit);
+    private ErasurePass createPass(
+            Supplier<List<ErasureTarget>> targets,
+            KeyRange range,
+            int maxRunningCount,
+            Predicate<ErasureTarget> startPermit) {
+        return new ErasurePass(environment.getClock(), loop, targets, range, maxRunningCount, startPermit);
     }
 
     private long getAgeMillis() {

@@ -12,7 +12,8 @@
  *       the last pass took over half of the remaining time. The file {@code erasure} keeps the time across restarts.
  *       {@link ErasureSchedule} spreads the replicas by size, and each is rewritten at full speed. A pass that would miss
  *       its deadline erases 4 at a time, and reports itself to the {@code BackgroundBudget} as late. One that a failing
- *       replica blocks erases the others again after each half of the delay.
+ *       replica blocks erases the others again after each half of the delay. It omits the unfinished copies of other
+ *       nodes' replicas.
  *   <li>A compaction erases all replicas, or those whose files can hold its workspace, 4 at a time. Heartbeat responses
  *       request it, and compactions run in the order of their start.
  *   <li>A node whose last completed compaction is not the latest erases all replicas, or those of one workspace if it
@@ -26,6 +27,19 @@
  * <p>A heartbeat confirms a compaction only if every replica in that heartbeat is erased, and the controller also
  * requires every assigned replica to be in it. A replica that a split or move creates meanwhile is therefore erased
  * too, and a later one copies from erased ones.
+ *
+ * <h2>Copies</h2>
+ *
+ * <p>A store replica records the start of its last erasure in its checkpoint, and a copy inherits that time, and so the
+ * deadline. Without it, as for a log replica or files that are still arriving, the source counts as having been due for
+ * a pass. {@link ErasureAges} has the ages at which these remedies apply:
+ *
+ * <ol>
+ *   <li>A 48th of the delay after its source's pass was due, a received replica is erased without a further wait.
+ *   <li>From seven eighths, the target of a transition has an attempt before it cuts over.
+ *   <li>A 48th before the deadline, an unfinished store copy is deleted and starts again, once, and the source closes
+ *       its export.
+ * </ol>
  *
  * <h2>Steps</h2>
  *

@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeEraserTest {
     private static final Duration MAX_DELAY = Duration.ofMinutes(10);
@@ -210,6 +212,77 @@ class NodeEraserTest {
         assertThat(erasureCount).isPositive();
     }
 
+    @Test
+    void unfinishedCopyDoesNotBlockThePeriodicPass() {
+        simulation.runFor(MAX_DELAY.multipliedBy(2).dividedBy(5));
+        Target copy = addCopy(Duration.ZERO);
+
+        simulation.runFor(MAX_DELAY.multipliedBy(4).dividedBy(5));
+
+        assertThat(copy.cancelCount).isZero();
+        assertThat(node.getMeterRegistry().counter("worthwise.erasure.passes").count())
+                .isPositive();
+        assertThat(eraser.findOverdueErasure()).isEmpty();
+    }
+
+    @Test
+    void cancelsACopyOnceBeforeTheDeadlineOfItsSource() {
+        Target copy = addCopy(MAX_DELAY.minusMinutes(1));
+        Target lateCopy = addCopy(MAX_DELAY);
+
+        simulation.runFor(Duration.ofSeconds(45));
+        assertThat(copy.cancelCount).isZero();
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(copy.cancelCount).isOne();
+        targets.remove(lateCopy);
+        simulation.runFor(MAX_DELAY);
+
+        assertThat(copy.cancelCount).isOne();
+        assertThat(lateCopy.cancelCount).isZero();
+        assertThat(eraser.findOverdueErasure()).isPresent();
+    }
+
+    @Test
+    void erasesAReplicaAtOnceWhoseSourceWasDue() {
+        simulation.runFor(Duration.ofSeconds(1));
+        Target received = new Target("received", false);
+        received.inheritedMillis = node.getClock().getWallClockMillis() - MAX_DELAY.toMillis() * 7 / 8;
+        received.duration = Duration.ofMillis(100);
+        targets.add(received);
+
+        simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(received.erasureCount).isOne();
+    }
+
+    /** The moves last for the quarter of the delay that remains when the source's pass is due. */
+    @Test
+    @ExpectedToFail(value = "A log replica inherits no time of erasure", withExceptions = KnownFailure.class)
+    void erasesALogReplicaThatNeverStaysOnANode() {
+        int erasureCount = 0;
+        for (int moveIndex = 0; moveIndex < 100; moveIndex++) {
+            Target received = new Target("move " + moveIndex, false);
+            received.duration = Duration.ofMillis(100);
+            targets.add(received);
+            simulation.runFor(MAX_DELAY.dividedBy(400));
+            erasureCount += received.erasureCount;
+            targets.remove(received);
+        }
+
+        int totalCount = erasureCount;
+        KnownFailure.runAssertion(() -> assertThat(totalCount).isPositive());
+    }
+
+    /** Adds a copy that never finishes, of a source that was erased {@code sourceAge} ago. */
+    private Target addCopy(Duration sourceAge) {
+        Target copy = new Target("copy " + targets.size(), false);
+        copy.beingCopied = true;
+        copy.remainingFailureCount = Integer.MAX_VALUE;
+        copy.inheritedMillis = node.getClock().getWallClockMillis() - sourceAge.toMillis();
+        targets.add(copy);
+        return copy;
+    }
+
     private ErasureStatus getStatus() {
         HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
         eraser.addToHeartbeat(heartbeat);
@@ -224,6 +297,9 @@ class NodeEraserTest {
         long sizeBytes;
         Duration duration = ERASURE_DURATION;
         int remainingFailureCount;
+        long inheritedMillis;
+        boolean beingCopied;
+        int cancelCount;
 
         Target(String name, boolean shared) {
             this.name = name;
@@ -243,6 +319,21 @@ class NodeEraserTest {
         @Override
         public long getSizeBytes() {
             return sizeBytes;
+        }
+
+        @Override
+        public long getErasedBeforeMillis() {
+            return inheritedMillis;
+        }
+
+        @Override
+        public boolean isBeingCopied() {
+            return beingCopied;
+        }
+
+        @Override
+        public void cancelCopy() {
+            cancelCount++;
         }
 
         @Override

@@ -26,16 +26,16 @@ public enum StoredFormat {
     LOG_ROWS(1, 4, 5),
 
     /** The rows of a text replica. */
-    TEXT_ROWS(1, 3),
+    TEXT_ROWS(1, 3, 5),
 
     /** The segment files of a text replica, and the analysis of their terms. Older postings are built again. */
     KEYWORD_POSTINGS(1, 3),
 
     /** The rows of a metadata replica. */
-    METADATA_ROWS(1, 3),
+    METADATA_ROWS(1, 3, 5),
 
     /** The rows of a vector replica. */
-    VECTOR_ROWS(1, 3),
+    VECTOR_ROWS(1, 3, 5),
     /** The segment files of a vector replica. */
     VECTOR_SEGMENT(1, 1);
 

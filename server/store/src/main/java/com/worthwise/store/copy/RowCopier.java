@@ -311,6 +311,8 @@ final class RowCopier {
                 .setAppliedVersion(Math.min(earlier.getAppliedVersion(), source.getAppliedVersion()))
                 .setBarrierVersion(Math.max(
                         local.getBarrierVersion(), Math.max(source.getBarrierVersion(), source.getAppliedVersion())))
+                .setErasedBeforeWallClockMillis(
+                        Math.min(earlier.getErasedBeforeWallClockMillis(), source.getErasedBeforeWallClockMillis()))
                 .setFreshness(Freshness.newBuilder()
                         .setVersion(Math.min(
                                 earlier.getFreshness().getVersion(),

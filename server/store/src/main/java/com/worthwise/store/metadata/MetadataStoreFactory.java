@@ -32,7 +32,8 @@ public final class MetadataStoreFactory implements StoreFactory {
     @Override
     public RowFormat getRowFormat() {
         return new RowFormat(
-                StoredFormat.METADATA_ROWS, Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE));
+                StoredFormat.METADATA_ROWS,
+                Map.of(1, RowMigration.COMPATIBLE, 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.routing.erasure.ErasureAges;
 import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -20,12 +21,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Erases one store replica, once it has applied what its partition had committed: first the store, then the database. If the
  * disk lacks the space for that, the whole replica is discarded while a peer serves.
  */
 final class ReplicaEraser implements ErasureTarget {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaEraser.class);
+    private static final int ERASURE_TIME_CLUSTER_VERSION = 5;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
     /** What remains of a retired replica's grace period. Its successors need one round trip for the last vectors. */
@@ -41,6 +46,8 @@ final class ReplicaEraser implements ErasureTarget {
 
     /** The start of the first attempt that lacked space since the last other result, or {@code Long.MAX_VALUE}. */
     private final AtomicLong lackingSpaceSinceMillis = new AtomicLong(Long.MAX_VALUE);
+
+    private volatile boolean attemptedWhileCaughtUp;
 
     ReplicaEraser(NodeEnvironment environment, StoreReplica replica) {
         this.environment = environment;
@@ -72,6 +79,37 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     @Override
+    public long getErasedBeforeMillis() {
+        return replica.getReplicaDatabase().getCheckpoint().getErasedBeforeWallClockMillis();
+    }
+
+    @Override
+    public boolean isBeingCopied() {
+        return replica.isTransitionTarget() || (replica.wasOpenedIncomplete() && !replica.hasCaughtUp());
+    }
+
+    @Override
+    public void cancelCopy() {
+        replica.getLoop().execute(() -> {
+            if (isBeingCopied() && replica.canRestartCopy()) {
+                LOGGER.warn(
+                        "starting a copy again, because its content would miss erasure.max_delay: replicaId={}",
+                        replica.getReplicaId());
+                replica.discardFiles();
+            }
+        });
+    }
+
+    /** Returns true while the replica's deadline is near and it has had no attempt, which the node starts at that age. */
+    boolean delaysCutOver() {
+        long erasedBeforeMillis = getErasedBeforeMillis();
+        return erasedBeforeMillis != 0
+                && !attemptedWhileCaughtUp
+                && environment.getClock().getWallClockMillis() - erasedBeforeMillis
+                        >= ErasureAges.fromSettings(environment.getSettings()).getCutOverLimitMillis();
+    }
+
+    @Override
     public CompletableFuture<?> eraseRemovedContent() {
         long startMillis = environment.getClock().getMonotonicMillis();
         return eraseInPlace()
@@ -95,6 +133,10 @@ final class ReplicaEraser implements ErasureTarget {
             if (!handedOver) {
                 throw createSpaceRefusal(refusal.getMessage() + ", and no other replica serves the shard");
             }
+            LOGGER.warn(
+                    "deleting a replica that lacks the disk space for an erasure, and copying it again when it fits: replicaId={} sizeBytes={}",
+                    replica.getReplicaId(),
+                    getSizeBytes());
             return replica.discardFiles();
         });
     }
@@ -118,15 +160,24 @@ final class ReplicaEraser implements ErasureTarget {
                             ? createSpaceRefusal("not enough free disk space to catch up")
                             : ReadScheduler.createUnavailableFailure(replica));
         }
+        long startWallClockMillis = environment.getClock().getWallClockMillis();
         return results.trackResult(PartitionTracker.readPartition(replica.getRoute())
                 .thenCompose(this::waitUntilApplied)
                 .thenComposeAsync(this::eraseStore, replica.getLoop())
                 .thenCompose(_ -> replica.getDatabase().eraseObsoleteData())
+                .thenRunAsync(() -> recordErasure(startWallClockMillis), replica.getLoop())
                 .whenComplete((_, failure) -> {
+                    attemptedWhileCaughtUp = true;
                     if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
                         replica.reportFailure(diskFailure);
                     }
                 }));
+    }
+
+    private void recordErasure(long startWallClockMillis) {
+        if (environment.getDisk().getClusterVersion().isActive(ERASURE_TIME_CLUSTER_VERSION)) {
+            replica.saveErasureTime(startWallClockMillis);
+        }
     }
 
     boolean isWaitingForFeed() {

@@ -225,10 +225,6 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                     }
                     entries.put(replicaId, new Entry(manifest, null, true));
                     getContext(manifest).metrics().rebuilds.increment();
-                    LOGGER.warn(
-                            "deleted a replica that lacks the disk space for an erasure, and copies it again when it fits: replicaId={} sizeBytes={}",
-                            replicaId,
-                            sizeBytes);
                     openWhenSpaceAllows(manifest, sizeBytes);
                     return true;
                 },

@@ -574,7 +574,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         boolean isPartitionEmpty =
                 tracker.getStartVersion() == 0 && database.getCheckpoint().getAppliedVersion() == 0;
         if ((follower.getLagMillis() > MAX_CUT_OVER_LAG_MILLIS && !isPartitionEmpty)
-                || !openStore.isReadyForCutOver()) {
+                || !openStore.isReadyForCutOver()
+                || eraser.delaysCutOver()) {
             return State.CATCHING_UP;
         }
         if (!cutOverFlushStarted) {
@@ -597,6 +598,21 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         FeedFollower follower = feed;
         return getFreshness().getVersion() >= version
                 || (follower != null && follower.hasSkippedOnlyAdditions(version));
+    }
+
+    /** Records that the files hold nothing that was removed before {@code wallClockMillis}. Call it on the loop. */
+    void saveErasureTime(long wallClockMillis) {
+        database.updateCheckpoint(database.getCheckpoint().toBuilder()
+                .setErasedBeforeWallClockMillis(wallClockMillis)
+                .build());
+        if (hasSpaceForFlush()) {
+            flushDatabase(context.environment().getFlushExecutor(), () -> {});
+        }
+    }
+
+    /** Returns false if a cut-over may rely on this replica, or it is about to be deleted. Call it on the loop. */
+    boolean canRestartCopy() {
+        return tracker.getStartVersion() >= 0 && !cutOverFlushFinished && state != State.RETIRED;
     }
 
     boolean isFeedLackingSpace() {

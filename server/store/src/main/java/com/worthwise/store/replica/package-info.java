@@ -9,7 +9,7 @@
  *   <li>It is {@code CATCHING_UP} after the copy, at every start, and during the recovery from an outage. In both
  *       states reads get {@code UNAVAILABLE}.
  *   <li>The target of a transition is {@code READY_FOR_CUT_OVER} once it has caught up, lags at most 1 s and has
- *       flushed, and its store agrees. Reads wait briefly for the new epoch.
+ *       flushed, and its store agrees. Near its deadline it is erased first. Reads wait briefly for the new epoch.
  *   <li>It is {@code SERVING} once it has applied what the leader had committed at its start, and its store agrees. A
  *       read with an old epoch, or a key outside the range, gets {@code MOVED}.
  *   <li>It is {@code RETIRED} once a newer shard table does not list it. Reads get {@code MOVED}, and the files are

@@ -55,7 +55,9 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public RowFormat getRowFormat() {
-        return new RowFormat(StoredFormat.TEXT_ROWS, Map.of(1, new BlockMigration(), 2, RowMigration.COMPATIBLE));
+        return new RowFormat(
+                StoredFormat.TEXT_ROWS,
+                Map.of(1, new BlockMigration(), 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
     }
 
     @Override

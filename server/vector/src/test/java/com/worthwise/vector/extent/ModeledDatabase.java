@@ -80,7 +80,8 @@ final class ModeledDatabase {
         this.context = context;
         metrics = context.vectorMetrics;
         RowFormat format = new RowFormat(
-                StoredFormat.VECTOR_ROWS, Map.of(1, new ExtentMigration(CODEC, 20_000), 2, RowMigration.COMPATIBLE));
+                StoredFormat.VECTOR_ROWS,
+                Map.of(1, new ExtentMigration(CODEC, 20_000), 2, RowMigration.COMPATIBLE, 3, RowMigration.COMPATIBLE));
         database = new ExtentDatabase(context, format, path, List.of(VectorTables.DOCUMENTS, VectorTables.SAMPLES));
     }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,45 @@ class ErasureSimulationTest {
         runUntilMillis(editMillis + 1000 * MAX_DELAY_SECONDS);
 
         assertThat(nodeNames).noneMatch(this::holdsSecret);
+    }
+
+    /** The copy starts before its source's pass, and would last beyond the deadline. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1TiB"})
+    void slowMoveDoesNotExtendTheDeadline(String minFileCopySize) {
+        api = new SimulatedApi(
+                1,
+                Map.of(
+                        "erasure.max_delay",
+                        MAX_DELAY_SECONDS + "s",
+                        "copy.min_file_copy_size",
+                        minFileCopySize,
+                        "copy.max_bytes_per_second",
+                        "256",
+                        "store.batch_size",
+                        "4KiB"));
+        List<String> pageIds =
+                IntStream.range(0, 40).mapToObj(index -> "page" + index).toList();
+        pageIds.forEach(id -> api.workspace.putText(id, SECRET + " " + TestWorkspace.createPage(id, 12)));
+        api.waitUntilSettled();
+        runOperation("compactions", Map.of());
+        long editMillis = api.getNowMillis();
+        pageIds.forEach(id -> api.workspace.putText(id, "harmless " + TestWorkspace.createPage(id, 12)));
+        runUntilMillis(editMillis + 45_000);
+        // Balancing moves the workspace's shard to this node.
+        String targetName = api.cluster.addNode("text");
+
+        runUntilMillis(editMillis + 90_000);
+        List<String> receivedPaths = listPaths(targetName).stream()
+                .filter(path -> path.startsWith("transfers.tmp/"))
+                .toList();
+        assertThat(holdsSecret(targetName) || !receivedPaths.isEmpty()).isTrue();
+        runUntilMillis(editMillis + 1000 * MAX_DELAY_SECONDS);
+
+        assertThat(api.cluster.listNodes("text")).noneMatch(this::holdsSecret);
+        assertThat(listPaths(targetName)).noneMatch(receivedPaths::contains);
+        api.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(api.cluster.listNodes("text")).allMatch(name -> getOverdueSeconds(name) == 0);
     }
 
     @Test
@@ -115,6 +155,20 @@ class ErasureSimulationTest {
                         .searchLatest("{'mode': 'keyword', 'query': 'b0'}")
                         .listHitValues("document_id"))
                 .containsExactly("second");
+    }
+
+    private List<String> listPaths(String nodeName) {
+        return List.copyOf(
+                api.simulation.getDisk(SimulatedCluster.getAddress(nodeName)).listPaths());
+    }
+
+    private double getOverdueSeconds(String nodeName) {
+        return api.cluster
+                .findProcess(nodeName)
+                .getMeterRegistry()
+                .get("worthwise.erasure.overdue.seconds")
+                .gauge()
+                .value();
     }
 
     private boolean holdsSecret(String nodeName) {

@@ -1,0 +1,34 @@
+# Moves of shards made erasure miss its deadline
+
+**Found by** a model that ran the [main job on nine machines](../erasure-cost.md): two nodes were 145 s overdue, with a delay of 1,294 s.
+
+**Causes.** The logs showed the first, and the others followed from reading.
+
+1. A node's pass was complete only when it had erased every replica, also a copy that was still arriving. During a series of splits and moves, passes did not
+   complete, although the node's own replicas were erased. A restart then forgot that work.
+2. A copy has what its source had yet to erase, and cannot be erased before it has caught up. Nothing bounded that time, nor that of the source's export.
+3. The target did not know the age of that content. Each move restarted its wait, and the metric was a guess.
+
+**Fix.**
+
+- The periodic pass omits unfinished copies and running imports, which have a deadline of their own.
+- A store replica records its last erasure in its checkpoint. Copies of files and of rows both carry the checkpoint, so the time needs no new message.
+- A received replica whose source was due is erased at once. Near the deadline that precedes its cut-over, so no series of moves can overtake it.
+- A 48th of the delay before the deadline, an unfinished copy is deleted and starts again from the source, which has been erased by then. The source closes its export.
+
+| Rejected | Reason |
+|---|---|
+| Erase the source before it serves a copy | It would delay every repair and split in the hours of a pass by a rewrite |
+| Pause balancing while a node erases | That is 3 h a day by default, and splits and repairs would still miss the deadline |
+| Restart a copy at every deadline | With a short delay, a repair would never end |
+
+**Tests.** `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline`, three cases of `NodeEraserTest` and two of `TransitionTest`.
+
+**Cost.** The rows of the three stores have format 4, from cluster version 5. Each erasure of a replica ends with one more small flush. A cut-over in the last eighth of the
+delay waits for one rewrite, and a copy that spans the deadline is made twice.
+
+**Open.**
+
+- A log replica inherits no time, because its state is the same on all members and has no local row for it. One that stays on no node for 5 minutes, for six hours, can
+  [still miss the deadline](repeated-moves-delay-erasure.md). `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode` is expected to fail.
+- A copy that spans a second deadline is not restarted again, and neither is a log replica's copy of rows. The metric reports both.
