@@ -9,12 +9,14 @@ import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.vector.rows.VectorTables;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnershipTest {
     private final VectorCluster cluster = new VectorCluster(3, Settings.DEFAULTS);
@@ -77,6 +79,30 @@ class OwnershipTest {
                 "it is ready", Duration.ofSeconds(30), () -> replica.isCaughtUp() && replica.store.isReadyToServe());
         assertThat(replica.store.getPendingCount()).isZero();
         assertEachChunkWasEmbeddedOnce();
+    }
+
+    @Test
+    void killOfEveryReplicaKeepsTheFlushedVectors() {
+        cluster.importDocuments("w", 100, 1);
+        cluster.assertConverged();
+        cluster.getReplica(2).handle.getDatabase().flush();
+        restartBothReplicas();
+
+        assertEachChunkWasEmbeddedOnce();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A vector is durable only after its replica's next flush",
+            withExceptions = KnownFailure.class)
+    void killOfEveryReplicaKeepsTheLatestVectors() {
+        cluster.importDocuments("w", 100, 1);
+        cluster.assertConverged();
+        cluster.runFor(5000);
+        restartBothReplicas();
+        cluster.assertConverged();
+
+        KnownFailure.runAssertion(this::assertEachChunkWasEmbeddedOnce);
     }
 
     @Test
@@ -232,6 +258,12 @@ class OwnershipTest {
         writeDocumentsFor(10_000);
         cluster.waitUntilEmbedded(1, Duration.ofSeconds(1));
         assertThat(cluster.getReplica(2).countRows(VectorTables.VECTORS)).isZero();
+    }
+
+    private void restartBothReplicas() {
+        cluster.getReplica(2).node.kill();
+        cluster.restartReplica(1);
+        cluster.restartReplica(2);
     }
 
     private void writeDocumentsFor(int millis) {

@@ -51,6 +51,15 @@ public final class FairQueue<T> {
         queue.addFirst(element);
     }
 
+    /** Calls {@link #addFirst} if {@code first}, and otherwise {@link #addLast}. */
+    public void addElement(T element, boolean first) {
+        if (first) {
+            addFirst(element);
+        } else {
+            addLast(element);
+        }
+    }
+
     public boolean removeElement(T element) {
         if (size == 0) {
             return false;

@@ -149,7 +149,7 @@ public final class EmbeddingScheduler {
                 continue;
             }
             if (task.retryEntry == null) {
-                queue.addLast(task);
+                queue.addTask(task, task.chunk.isOverdue());
                 if (breaker.getFailureCount() > 0) {
                     startOutageTimer(clock.getMonotonicMillis());
                 }
@@ -392,11 +392,7 @@ public final class EmbeddingScheduler {
                 continue;
             }
             task.inFlight = false;
-            if (first) {
-                queue.addFirst(task);
-            } else {
-                queue.addLast(task);
-            }
+            queue.addTask(task, first);
         }
     }
 

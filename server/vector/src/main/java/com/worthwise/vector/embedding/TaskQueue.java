@@ -76,12 +76,9 @@ final class TaskQueue {
         return task.hasFailed() || needsIsolation(task);
     }
 
-    void addLast(EmbeddingTask task) {
-        (needsIsolation(task) ? isolatedTasks : sharedTasks).addLast(task);
-    }
-
-    void addFirst(EmbeddingTask task) {
-        (needsIsolation(task) ? isolatedTasks : sharedTasks).addFirst(task);
+    /** Puts {@code task} before the others of its workspace if {@code first}, and otherwise after them. */
+    void addTask(EmbeddingTask task, boolean first) {
+        (needsIsolation(task) ? isolatedTasks : sharedTasks).addElement(task, first);
     }
 
     void removeTask(EmbeddingTask task) {

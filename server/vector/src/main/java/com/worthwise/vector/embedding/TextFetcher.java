@@ -44,7 +44,7 @@ final class TextFetcher {
     }
 
     void addChunk(PendingChunk chunk) {
-        queue.addLast(chunk);
+        queue.addElement(chunk, chunk.isOverdue());
     }
 
     void removeChunk(PendingChunk chunk) {

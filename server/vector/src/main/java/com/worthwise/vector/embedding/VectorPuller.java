@@ -94,7 +94,7 @@ final class VectorPuller {
     }
 
     void addChunk(PendingChunk chunk) {
-        selectQueue(chunk).addLast(chunk);
+        selectQueue(chunk).addElement(chunk, chunk.isOverdue());
     }
 
     void removeChunk(PendingChunk chunk) {

@@ -19,6 +19,12 @@ public final class PendingChunk {
 
     boolean pending = true;
 
+    /** The log time at which an overdue predecessor was cancelled, which has used up its precedence. */
+    long requeueTimeMillis = Long.MIN_VALUE;
+
+    /** Set before the listener receives the chunk. */
+    boolean overdue;
+
     private @Nullable ChunkText text;
     private @Nullable ByteString storedCode;
     private long peerCheckGeneration;
@@ -64,6 +70,16 @@ public final class PendingChunk {
     /** Returns false once the chunk has a vector, has left its document, or was evicted from memory. */
     public boolean isPending() {
         return pending;
+    }
+
+    /** Returns the log time from which this chunk, or those that it has replaced, have waited for their turn. */
+    long getQueueTimeMillis() {
+        return Math.max(requeueTimeMillis, age.logTimeMillis());
+    }
+
+    /** Returns true if the chunk replaces one whose turn has passed, and so goes to the head of its workspace's queues. */
+    public boolean isOverdue() {
+        return overdue;
     }
 
     /** Returns true if the chunk has a row in the {@link RetryQueue}. It then limits no freshness. Thread-safe. */

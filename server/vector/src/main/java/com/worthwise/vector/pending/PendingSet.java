@@ -153,9 +153,15 @@ public final class PendingSet {
 
         int cancelledCount = 0;
         long logTimeMillis = age.logTimeMillis();
+        long queueTimeMillis = age.logTimeMillis();
         for (PendingChunk chunk : document.chunks) {
             if (chunks.removedHashes().contains(chunk.getHash())) {
                 logTimeMillis = Math.min(logTimeMillis, chunk.getAge().logTimeMillis());
+                // An overdue chunk passes on no precedence, or saves that outpace the embedder could take all its
+                // calls.
+                if (!chunk.overdue) {
+                    queueTimeMillis = Math.min(queueTimeMillis, chunk.getQueueTimeMillis());
+                }
                 cancelledCount++;
                 chunk.pending = false;
                 if (resident && backlog != null) {
@@ -169,8 +175,15 @@ public final class PendingSet {
             return;
         }
         PendingAge addedAge = new PendingAge(age.version(), logTimeMillis);
+        int overdueCount = backlog != null && queueTimeMillis < backlog.servedQueueTimeMillis
+                ? Math.min(cancelledCount, addedCount)
+                : 0;
+        int addedIndex = 0;
         for (ChunkHash hash : chunks.addedHashes()) {
-            document.chunks.add(new PendingChunk(document, hash, addedAge));
+            PendingChunk chunk = new PendingChunk(document, hash, addedAge);
+            chunk.requeueTimeMillis = queueTimeMillis;
+            chunk.overdue = addedIndex++ < overdueCount;
+            document.chunks.add(chunk);
         }
         document.version = change.change().getVersion();
         document.writeRow(mutations);
@@ -180,7 +193,10 @@ public final class PendingSet {
         if (previousSpilledRow != null) {
             removeSpilledRow(backlog, previousSpilledRow, mutations);
         }
-        if (backlog != null && (resident || mayAdmitDocument(backlog, document))) {
+        if (backlog != null
+                && (resident
+                        || mayAdmitDocument(backlog, document)
+                        || (overdueCount > 0 && mayAdmitOverdueDocument(backlog, document)))) {
             admitChunks(backlog, document, resident ? addedCount : document.chunks.size());
             if (addedCount > 0
                     && (change.change().hasPageText()
@@ -205,6 +221,9 @@ public final class PendingSet {
             WorkspaceBacklog backlog = getBacklog(chunk.getWorkspaceKey());
             releaseChunk(backlog, chunk);
             budget.recordCompletion(backlog);
+            if (!chunk.overdue && !chunk.isRetry()) {
+                backlog.servedQueueTimeMillis = chunk.getQueueTimeMillis();
+            }
             countChunks(backlog, -1);
             documents.add(chunk.getDocument());
         }
@@ -598,6 +617,13 @@ public final class PendingSet {
                 && budget.hasCapacity(backlog)
                 && budget.mayAdmitChunks(document.chunks.size())
                 && !(budget.isBlockedShareFull() && refillQueue.isAheadOfOwner(document.version));
+    }
+
+    /** Such a document passes the spilled ones and the workspace's share, but no bound on memory. */
+    private boolean mayAdmitOverdueDocument(WorkspaceBacklog backlog, PendingDocument document) {
+        return backlog.awaitedVersion == 0
+                && budget.hasMemory(backlog)
+                && budget.mayAdmitChunks(document.chunks.size());
     }
 
     private @Nullable PendingDocument readDocument(ByteString key) {

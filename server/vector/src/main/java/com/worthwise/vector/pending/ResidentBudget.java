@@ -108,7 +108,12 @@ final class ResidentBudget {
     }
 
     boolean hasCapacity(WorkspaceBacklog backlog) {
-        return !isFull() && backlog.activeCount < getShare(backlog) && !(backlog.blocked && isBlockedShareFull());
+        return hasMemory(backlog) && backlog.activeCount < getShare(backlog);
+    }
+
+    /** Like {@link #hasCapacity}, but ignores the workspace's share. */
+    boolean hasMemory(WorkspaceBacklog backlog) {
+        return !isFull() && !(backlog.blocked && isBlockedShareFull());
     }
 
     /** Returns true if enough of the workspace's share is free to justify opening a cursor. */

@@ -32,6 +32,12 @@ final class WorkspaceBacklog {
 
     boolean hasCompletedChunk;
 
+    /**
+     * The queue time of the chunk that was completed last, except for overdue ones and retries. It is not the maximum, because a
+     * reused vector completes a new chunk at once.
+     */
+    long servedQueueTimeMillis = Long.MIN_VALUE;
+
     /** While {@link #blocked}: the monotonic time from which the workspace may be evicted. */
     long evictableSinceMillis;
 

@@ -6,6 +6,10 @@
  * resident chunks ({@link ResidentBudget}). A document counts as long above 256 pending chunks. Text comes with the
  * feed for the chunks that are resident at once, and otherwise from the log when their turn comes.
  *
+ * <p>A chunk that replaces a pending one goes to the end of the queue, unless the workspace has already completed chunks that
+ * came after its first predecessor. It is then <em>overdue</em>: it becomes resident and goes first. So a chunk that is saved
+ * again and again gets one turn in each pass through the queue.
+ *
  * <h2>Freshness</h2>
  *
  * <p>The freshness of a response is lowered to just before the workspace's oldest pending chunk. A new pending chunk
