@@ -458,3 +458,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `UsageSketchTest` | It no longer checks the sum over all workspaces, which only the flood gate read | Outdated: the sum is gone, and the other assertions remain. Read by a second reader (a model) |
 | `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter: the workload and the former assertion are unchanged. Read by a second reader (a model) |
 | `WriteSimulationTest.sinksRedeliveryDoesNotUndoAnOverwritingRestore` | It sends the sink's [new field](bugs/client-resend-undoes-an-overwriting-restore.md#the-sink), has four more cases, and passes. `SinkTaskTest` repeats it with the real task | Second reader: pending |
+| `QueryEmbedderLoadTest.floodAtARateLimited*` | It runs for 70 s instead of 20, with two more servers, and no longer exempts the first 10 s. The flood's minimum is the same for each second | Stricter; second reader: pending |
+| `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The term is still ignored, and the response [says so](bugs/long-query-is-cut-silently.md); second reader: pending |
+| `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter; second reader: pending |

@@ -10,6 +10,12 @@ other workspaces got 503, because that delay exceeds their timeout.
 **Fix.** After a `Retry-After`, `EmbedderRateLimit` keeps the gateway at 80% of the queries that were answered in the last second. It refuses only workspaces with more than six
 queries in a second. The limit lasts 20 s, and twice as long at each repetition, up to 320 s.
 
-**Test.** `QueryEmbedderLoadTest.floodAtARateLimited*`, in virtual time. It was not run on real processes.
+**The first refusals.** The queries that met the first `Retry-After`, and the one after each end of the limit, still waited for their timeout and got 503. But that delay assumes
+that the load continues. While the limit is active, such a query is now admitted again like a new one, after half of its remaining time, and at most twice. One of the flood gets 429.
 
-**Open.** The queries that meet the first `Retry-After`, and the one after each end of the limit, still get 503. A quota for a whole minute shows no rate in one second, so it takes several such episodes.
+**Test.** `QueryEmbedderLoadTest.floodAtARateLimited*` allows no failure of another workspace in 70 s.
+
+**Cost.** Up to two calls for a query before the time that the server has asked for.
+
+**Open.** A quota for a whole minute gives no sign until it is used up, so no gateway can save a share of it (`floodAtAQuota*`, expected to fail). A workspace's `searches_per_second` prevents that.
+At a server with a window of 100 ms, the first second understates the rate, and the flood gets 4.5 queries a second instead of 30.

@@ -54,9 +54,13 @@ final class EmbedderRateLimit {
         refillMillis = nowMillis;
     }
 
+    boolean isActive(long nowMillis) {
+        return nowMillis < endMillis;
+    }
+
     /** Counts a query and returns true, unless it must be refused. */
     boolean tryAcquire(ByteString workspaceKey, long nowMillis) {
-        if (nowMillis >= endMillis) {
+        if (!isActive(nowMillis)) {
             return true;
         }
         if (nowMillis >= windowEndMillis || queryCountsByWorkspace.size() >= MAX_WORKSPACE_COUNT) {

@@ -52,6 +52,9 @@ final class QueryEmbedder {
     private static final long FIRST_RETRY_DELAY_MILLIS = 5;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
+    /** Each is sent after half of the remaining time. */
+    private static final int MAX_EARLY_RETRY_COUNT = 2;
+
     private static final int REFUSAL_ROUND_COUNT = 4;
 
     /** Fewer rounds suffice if the response names the query's length. */
@@ -83,6 +86,7 @@ final class QueryEmbedder {
         int round = 1;
         int roundCallCount;
         int failedExcerptCount;
+        int earlyRetryCount;
         long retryDelayMillis;
         volatile String lastError = "no response";
 
@@ -359,13 +363,41 @@ final class QueryEmbedder {
                 Objects.requireNonNullElse(exception.getRetryDelay(), Duration.ofMillis(query.retryDelayMillis));
         // A Retry-After must not keep the slot beyond the query's deadline.
         long remainingMillis = Math.max(0, query.deadlineMillis - clock.getMonotonicMillis());
-        if (delay.toMillis() >= remainingMillis) {
-            query.vector.whenComplete((_, _) -> {
-                finishQuery(query);
-                requestFlush();
-            });
-        } else {
+        if (delay.toMillis() < remainingMillis) {
             timer.schedule(delay, () -> enqueueQuery(query));
+        } else if (exception.getRetryDelay() != null && query.earlyRetryCount++ < MAX_EARLY_RETRY_COUNT) {
+            timer.schedule(Duration.ofMillis(remainingMillis / 2), () -> retryEarly(query));
+        } else {
+            finishAtDeadline(query);
         }
+    }
+
+    /**
+     * A {@code Retry-After} beyond the deadline assumes that the load continues. If the rate limit has lowered it since, the query
+     * is admitted again like a new one.
+     */
+    private void retryEarly(Query query) {
+        long nowMillis = clock.getMonotonicMillis();
+        boolean limited;
+        boolean admitted;
+        synchronized (this) {
+            limited = rateLimit.isActive(nowMillis);
+            admitted = rateLimit.tryAcquire(query.workspaceKey, nowMillis);
+        }
+        if (limited && admitted) {
+            enqueueQuery(query);
+            return;
+        }
+        finishAtDeadline(query);
+        if (limited) {
+            refuseQuery(query);
+        }
+    }
+
+    private void finishAtDeadline(Query query) {
+        query.vector.whenComplete((_, _) -> {
+            finishQuery(query);
+            requestFlush();
+        });
     }
 }

@@ -277,11 +277,13 @@ public final class SearchApi {
         return CompletableFuture.supplyAsync(
                 () -> {
                     List<ByteString> requiredTerms = phrases == null ? List.of() : phrases.listRequiredTerms();
+                    QueryTerms terms = QueryTerms.analyzeQuery(text);
+                    query.setTermsTruncated(terms.isTruncated());
                     SearchKeywordsRequest request = SearchKeywordsRequest.newBuilder()
                             .setWorkspaceKey(workspaceKey)
                             .setFilter(query.getFilter())
                             .setExact(query.isExact())
-                            .addAllTerms(QueryTerms.analyzeQuery(text).getTerms())
+                            .addAllTerms(terms.getTerms())
                             .addAllRequiredTerms(requiredTerms)
                             .setRequiredTermsSuffice(query.getMode() == SearchMode.HYBRID && !requiredTerms.isEmpty())
                             .build();

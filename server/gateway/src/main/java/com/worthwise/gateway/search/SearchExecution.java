@@ -204,8 +204,10 @@ final class SearchExecution {
             limits.addAll(contextReader.getFreshnessLimits());
         }
         // A candidate that a silent or lagging store could not resolve may be a better hit than its replacement.
-        boolean partial =
-                !limits.isEmpty() || hasLostMatches() || (hits.size() < query.getTopK() && !ranking.isExhausted());
+        boolean partial = !limits.isEmpty()
+                || hasLostMatches()
+                || query.areTermsTruncated()
+                || (hits.size() < query.getTopK() && !ranking.isExhausted());
         for (ShardRanking source : ranking.listSources()) {
             partial |= source.isIncomplete();
             Set<Long> countedShardIds = new HashSet<>();

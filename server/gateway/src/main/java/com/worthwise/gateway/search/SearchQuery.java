@@ -58,6 +58,7 @@ final class SearchQuery {
     private int maxHitsPerDocument = MAX_TOP_K;
     private long minVersion;
     private boolean exact;
+    private boolean termsTruncated;
     private long timeoutMillis = 2000;
 
     private SearchQuery(ApiRequest request, PrechargedAdmission admission) {
@@ -120,6 +121,15 @@ final class SearchQuery {
 
     void setModel(QueryModels.@Nullable Model model) {
         this.model = model;
+    }
+
+    /** Returns true if the keyword search ignores some terms of the text, so that better hits can be missing. */
+    boolean areTermsTruncated() {
+        return termsTruncated;
+    }
+
+    void setTermsTruncated(boolean truncated) {
+        termsTruncated = truncated;
     }
 
     DocumentFilter getFilter() {

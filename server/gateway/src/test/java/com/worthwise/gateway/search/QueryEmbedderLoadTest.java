@@ -13,6 +13,7 @@ import com.worthwise.protocol.EmbedderNames;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.http.HttpResponse;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The embedder serves its inputs in arrival order, and adds a constant latency. All times are virtual. */
 class QueryEmbedderLoadTest {
@@ -48,6 +50,7 @@ class QueryEmbedderLoadTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private int latencyMillis = 5;
     private int tokenCount = Integer.MAX_VALUE;
+    private int retryAfterSeconds = 2;
     private int jitterMillis;
     private int millisPerInput;
     private int millisPerKilobyte;
@@ -124,12 +127,38 @@ class QueryEmbedderLoadTest {
                 .hasSizeGreaterThan(80);
     }
 
+    /** The 70 s include two ends of the gateway's limit. */
+    @ParameterizedTest
+    @CsvSource({"1000, 50, 2, 1400", "1000, 50, 60, 1400", "100, 5, 2, 200"})
+    void floodAtARateLimitedEmbedderFailsNoQueryOfAnotherWorkspace(
+            int windowMillis, int quota, int newRetryAfterSeconds, int minFloodSuccessCount) {
+        retryAfterSeconds = newRetryAfterSeconds;
+        floodRateLimitedEmbedder(windowMillis, quota);
+
+        assertThat(otherStatuses).hasSize(700).containsOnly(200);
+        assertThat(busyStatuses)
+                .contains(429)
+                .filteredOn(status -> status == 200)
+                .hasSizeGreaterThan(minFloodSuccessCount);
+    }
+
     @Test
-    void floodAtARateLimitedEmbedderFailsNoQueryOfAnotherWorkspace() {
+    @ExpectedToFail(
+            value = "The first refusal comes when the whole quota is used up",
+            withExceptions = KnownFailure.class)
+    void floodAtAQuotaForAMinuteFailsNoQueryOfAnotherWorkspace() {
+        floodRateLimitedEmbedder(60_000, 3000);
+
+        assertThat(otherStatuses).hasSize(700);
+        KnownFailure.runAssertion(() -> assertThat(otherStatuses).containsOnly(200));
+    }
+
+    /** For 70 s, one workspace sends 100 queries a second and the others 10. The server accepts {@code quota} in each window. */
+    private void floodRateLimitedEmbedder(int windowMillis, int quota) {
         startEmbedder();
-        for (int index = 0; index < 2000; index++) {
-            if (index % 100 == 0) {
-                tokenCount = 50;
+        for (int index = 0; index < 7000; index++) {
+            if (10 * index % windowMillis == 0) {
+                tokenCount = quota;
             }
             sendQuery("busy", 20, busyStatuses);
             if (index % 10 == 0) {
@@ -137,14 +166,8 @@ class QueryEmbedderLoadTest {
             }
             simulation.runFor(Duration.ofMillis(10));
         }
+        tokenCount = quota;
         simulation.runFor(Duration.ofSeconds(3));
-
-        assertThat(otherStatuses).hasSize(200);
-        assertThat(otherStatuses.subList(100, 200)).containsOnly(200);
-        assertThat(busyStatuses)
-                .contains(429)
-                .filteredOn(status -> status == 200)
-                .hasSizeGreaterThan(400);
     }
 
     private void startEmbedder() {
@@ -167,8 +190,8 @@ class QueryEmbedderLoadTest {
             throw new UncheckedIOException(e);
         }
         if (index > tokenCount) {
-            return CompletableFuture.completedFuture(
-                    HttpResponse.ofJson(429, new byte[0]).withHeader("retry-after", "2"));
+            return CompletableFuture.completedFuture(HttpResponse.ofJson(429, new byte[0])
+                    .withHeader("retry-after", Integer.toString(retryAfterSeconds)));
         }
         tokenCount -= index;
         CompletableFuture<HttpResponse> response = new CompletableFuture<>();

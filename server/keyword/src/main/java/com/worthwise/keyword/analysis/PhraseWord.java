@@ -18,8 +18,15 @@ import java.util.regex.Pattern;
  * @param sign the {@code +}, {@code ++} or {@code #} that follows the word, or an empty string
  * @param pointIsSignificant whether the point belongs to one of the {@link SignedNames}
  * @param signIsSignificant the same for the sign
+ * @param foldsIota whether the word has an iota subscript, or the capital iota that is its upper case
  */
-record PhraseWord(String letters, boolean point, String sign, boolean pointIsSignificant, boolean signIsSignificant) {
+record PhraseWord(
+        String letters,
+        boolean point,
+        String sign,
+        boolean pointIsSignificant,
+        boolean signIsSignificant,
+        boolean foldsIota) {
     /** The letters of the scripts whose runs the tokenizer keeps whole, although they have several words. */
     static final String UNSPACED_LETTER = "[\\p{L}&&[\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}"
             + "\\p{IsTai_Le}\\p{IsNew_Tai_Lue}\\p{IsTai_Tham}\\p{IsTai_Viet}\\p{IsAhom}]]";
@@ -32,8 +39,17 @@ record PhraseWord(String letters, boolean point, String sign, boolean pointIsSig
             + "|(?:(?!" + SpellingVariants.CJK_CHARACTER + "|" + UNSPACED_LETTER + ")[\\p{L}\\p{M}\\p{N}]"
             + "|(?<=\\x{D4D})\\x{200D})++");
 
+    /** For NFD. The upper case of ᾳ is ΑΙ, whereas its term is α. */
+    private static final Pattern FOLDED_IOTA = Pattern.compile("\\x{345}|[ΑΗΩ]\\p{M}*+Ι");
+
+    /** Its upper case is an apostrophe and N. Within a word it stays, because the parts would have no terms. */
+    private static final Pattern AFRIKAANS_ARTICLE = Pattern.compile("(?<![^\\s(\"“])ŉ(?!\\S)");
+
     static List<PhraseWord> listWords(String original) {
-        String text = (WordAnalyzer.isAscii(original) ? original : SpellingVariants.foldVariants(original))
+        String text = (WordAnalyzer.isAscii(original)
+                        ? original
+                        : SpellingVariants.foldVariants(
+                                AFRIKAANS_ARTICLE.matcher(original).replaceAll("'n")))
                 .replace("\\+", "+")
                 .replace("\\#", "#")
                 .replace('`', '\'');
@@ -70,11 +86,15 @@ record PhraseWord(String letters, boolean point, String sign, boolean pointIsSig
             for (int index = 0; index < parts.size(); index++) {
                 boolean last = index == parts.size() - 1;
                 words.add(new PhraseWord(
-                        parts.get(index),
+                        foldWord(parts.get(index)),
                         index == 0 && point,
                         last ? getSign(text, end) : "",
                         index == 0 && leadingPoint,
-                        last && signOffsets.get(end)));
+                        last && signOffsets.get(end),
+                        !WordAnalyzer.isAscii(parts.get(index))
+                                && FOLDED_IOTA
+                                        .matcher(decomposeWord(parts.get(index)))
+                                        .find()));
             }
         }
         return words;
@@ -86,7 +106,8 @@ record PhraseWord(String letters, boolean point, String sign, boolean pointIsSig
      */
     boolean matchesWord(PhraseWord other) {
         boolean comparesSigns = signIsSignificant || (other.signIsSignificant && isSingleLetter(letters));
-        return letters.equals(other.letters)
+        return (letters.equals(other.letters)
+                        || (foldsIota && expandIota(letters).equals(expandIota(other.letters))))
                 && (!pointIsSignificant || other.point)
                 && (!comparesSigns || sign.equals(other.sign));
     }
@@ -99,13 +120,25 @@ record PhraseWord(String letters, boolean point, String sign, boolean pointIsSig
     /** {@code run} has no ASCII characters but letters and digits. */
     private static List<String> splitRun(String run) {
         if (WordAnalyzer.isAscii(run)) {
-            return List.of(foldCase(run));
+            return List.of(run);
         }
         List<String> parts = new ArrayList<>();
         for (Matcher word = WORD.matcher(WordAnalyzer.normalizeWord(run)); word.find(); ) {
-            parts.add(Normalizer.normalize(foldCase(word.group()), Normalizer.Form.NFC));
+            parts.add(word.group());
         }
         return parts;
+    }
+
+    private static String foldWord(String word) {
+        return WordAnalyzer.isAscii(word) ? foldCase(word) : Normalizer.normalize(foldCase(word), Normalizer.Form.NFC);
+    }
+
+    private static String decomposeWord(String word) {
+        return Normalizer.normalize(word, Normalizer.Form.NFD);
+    }
+
+    private static String expandIota(String word) {
+        return WordAnalyzer.isAscii(word) ? word : decomposeWord(word).replace('\u0345', 'ι');
     }
 
     /** Words that this makes equal must have equal terms, so it omits the case foldings that {@link WordAnalyzer} lacks. */

@@ -67,6 +67,8 @@ public final class Phrases {
                         .map(PhraseWord::letters)
                         .collect(Collectors.toSet());
         return PhraseWord.listWords(phrase).stream()
+                // Its spellings have different terms.
+                .filter(word -> !word.foldsIota())
                 .map(PhraseWord::letters)
                 .filter(word -> wordsOutsideData.contains(word)
                         && INDEXED_WORD.matcher(word).matches());

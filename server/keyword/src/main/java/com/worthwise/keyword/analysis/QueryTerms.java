@@ -5,22 +5,27 @@ import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct terms of a query. Thread-safe. */
 public final class QueryTerms {
-    /** Later terms are ignored, which bounds the reads and the memory of a search. */
+    /** Bounds the reads and the memory of a search. Later terms are ignored, and make its response partial. */
     public static final int MAX_TERM_COUNT = 512;
 
     private final List<ByteString> terms;
+    private final boolean truncated;
 
     /** Built on first use, because most searches test no text. A race builds equal sets. */
     private volatile @Nullable LongOpenHashSet hashes;
 
     /** {@code terms} is the result of {@link #getTerms}. */
     public QueryTerms(List<ByteString> terms) {
+        this(terms, false);
+    }
+
+    private QueryTerms(List<ByteString> terms, boolean truncated) {
         this.terms = terms;
+        this.truncated = truncated;
     }
 
     /** Drops English stop words, unless they are {@link StopWordNames} or {@code query} has nothing else. */
@@ -30,11 +35,20 @@ public final class QueryTerms {
                 ? query
                 : ByteString.copyFromUtf8(String.join(" ", StopWordNames.findNames(query.toStringUtf8())));
         terms.addAll(TextAnalyzer.listTerms(keptStopWords.toByteArray(), WordAnalyzer.FOR_STOP_WORD_QUERIES));
-        Set<ByteString> distinctTerms = new ObjectLinkedOpenHashSet<>();
-        for (int index = 0; index < terms.size() && distinctTerms.size() < MAX_TERM_COUNT; index++) {
+        ObjectLinkedOpenHashSet<ByteString> distinctTerms = new ObjectLinkedOpenHashSet<>();
+        for (int index = 0; index < terms.size() && distinctTerms.size() <= MAX_TERM_COUNT; index++) {
             distinctTerms.add(UnsafeByteOperations.unsafeWrap(terms.get(index)));
         }
-        return new QueryTerms(List.copyOf(distinctTerms));
+        boolean truncated = distinctTerms.size() > MAX_TERM_COUNT;
+        if (truncated) {
+            distinctTerms.removeLast();
+        }
+        return new QueryTerms(List.copyOf(distinctTerms), truncated);
+    }
+
+    /** Returns true if the query had over {@link #MAX_TERM_COUNT} terms. */
+    public boolean isTruncated() {
+        return truncated;
     }
 
     public List<ByteString> getTerms() {

@@ -163,13 +163,6 @@ class AnalysisTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A query keeps its first 512 terms", withExceptions = KnownFailure.class)
-    void matchesTheLastTermOfALongQuery() {
-        String query = IntStream.range(0, 600).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
-        KnownFailure.runAssertion(() -> assertThat(matchesText(query, "w599")).isTrue());
-    }
-
-    @Test
     @ExpectedToFail(
             value = "Beyond 256 bytes, a title counts for the first chunk only",
             withExceptions = KnownFailure.class)

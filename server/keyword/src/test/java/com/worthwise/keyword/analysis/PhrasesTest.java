@@ -4,17 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.Keys;
-import com.worthwise.simulator.KnownFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PhrasesTest {
     private static final ByteString KEY = createKey("page");
@@ -39,6 +38,8 @@ class PhrasesTest {
             CVE 2021 44228     | CVE-2021-44228       | true
             username           | getUserName          | false
             ΟΔΟΣ               | οδος                 | true
+            ἌΙΔΩ               | ᾄδω                  | true
+            ἌΔΩ                | ᾄδω                  | false
             résumé             | Re\u0301sume\u0301   | true
             resume             | résumé               | false
             東京               | 私は東京都に         | true
@@ -174,18 +175,22 @@ class PhrasesTest {
         assertThat(failures).isEmpty();
     }
 
-    /** A missing term would hide a match, because only the chunks with all required terms are checked. */
     @Test
-    @ExpectedToFail(
-            value = "The stored terms lack the case foldings to several letters",
-            withExceptions = KnownFailure.class)
-    void matchesAnIotaSubscriptInUpperCase() {
-        boolean matches = new Phrases(List.of("ᾄδω".toUpperCase(Locale.ROOT)))
-                .matchesChunk(KEY, "", ByteString.copyFromUtf8("ᾄδω"));
+    void letterWhoseUpperCaseIsSeveralMatchesThatInBothDirections() {
+        List<String> words = IntStream.range(0, 0x20000)
+                .mapToObj(Character::toString)
+                .filter(letter -> letter.toUpperCase(Locale.ROOT).length() > letter.length())
+                .map(letter -> letter.equals("ŉ") ? "in ŉ boek" : "δ" + letter + "δω last")
+                .toList();
 
-        KnownFailure.runAssertion(() -> assertThat(matches).isTrue());
+        assertThat(words).hasSizeGreaterThan(100);
+        assertThat(words)
+                .filteredOn(text -> !findsText(text.toUpperCase(Locale.ROOT), text)
+                        || !findsText(text, text.toUpperCase(Locale.ROOT)))
+                .isEmpty();
     }
 
+    /** A missing term would hide a match, because only the chunks with all required terms are checked. */
     @Test
     void textWithAPhraseHasItsRequiredTerms() {
         String[] parts =

@@ -59,11 +59,14 @@ class QueryTermsTest {
         assertThat(matchesText(query, text)).isFalse();
     }
 
-    @Test
-    void limitsTermCount() {
-        String query = IntStream.range(0, 1000).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
-        assertThat(QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query)).getTerms())
-                .hasSize(QueryTerms.MAX_TERM_COUNT);
+    @ParameterizedTest
+    @CsvSource({"512,false", "513,true", "1000,true"})
+    void limitsTermCount(int wordCount, boolean expectedTruncated) {
+        String query =
+                IntStream.range(0, wordCount).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+        QueryTerms terms = QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query + " w0"));
+        assertThat(terms.getTerms()).hasSize(QueryTerms.MAX_TERM_COUNT);
+        assertThat(terms.isTruncated()).isEqualTo(expectedTruncated);
     }
 
     @Test

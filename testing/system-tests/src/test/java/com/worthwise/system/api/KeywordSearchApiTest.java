@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(ClusterExtension.class)
@@ -88,6 +89,20 @@ class KeywordSearchApiTest {
                         .searchLatest(Map.of("mode", mode, "query", "budgets"))
                         .listHitValues("text"))
                 .containsExactly("numbers");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keyword,512,false", "keyword,513,true", "hybrid,513,true", "vector,513,false"})
+    void searchThatIgnoresTermsIsPartial(String mode, int wordCount, boolean expectedPartial) {
+        long version = workspace.putDocument("page", "{'text': 'w0'}").getVersion();
+        String query =
+                IntStream.range(0, wordCount).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+
+        Reply reply = workspace.searchDocuments(
+                Map.of("mode", mode, "query", query, "min_version", version, "timeout_ms", 60_000));
+
+        assertThat(reply.listHitValues("document_id")).containsExactly("page");
+        assertThat(reply.isPartial()).isEqualTo(expectedPartial);
     }
 
     @Test
