@@ -30,6 +30,11 @@ public final class AdmissionControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionControl.class);
 
     private static final int MAX_BUSY_FLOW_COUNT = 1024;
+
+    /** With this many busy flows, each gives the shared limits one sample in {@link #BUSY_SAMPLE_NANOS}. */
+    private static final int MANY_BUSY_FLOW_COUNT = 16;
+
+    private static final long BUSY_SAMPLE_NANOS = 250_000_000;
     private static final double MIN_PARTITION_LIMIT = 4;
     private static final double MIN_PARTITION_WRITE_LIMIT = 16;
     private static final double MIN_GATEWAY_LIMIT = 8;
@@ -96,6 +101,7 @@ public final class AdmissionControl {
         final FlowKey key;
         int requestCount;
         long cost;
+        long sharedSampleNanos;
 
         @Nullable
         AdmissionQueue queue;
@@ -306,7 +312,12 @@ public final class AdmissionControl {
             flows.remove(idle.key);
         }
         AdmissionQueue queue = new AdmissionQueue(
-                new DelayLimit(flow.key.kind().initialLimit, 1, FLOW_PERIOD_NANOS, 4 * SAMPLE_COUNT, nowNanos),
+                new DelayLimit(
+                        flow.key.kind().initialLimit,
+                        flow.key.kind().getMinLimit(),
+                        FLOW_PERIOD_NANOS,
+                        4 * SAMPLE_COUNT,
+                        nowNanos),
                 RefusalSource.WORKSPACE_QUEUE,
                 "the workspace sends more requests of this kind than the cluster can serve in time",
                 nowNanos);
@@ -315,6 +326,7 @@ public final class AdmissionControl {
             queue.limit.recordStart(nowNanos);
         }
         flow.queue = queue;
+        flow.sharedSampleNanos = nowNanos;
         busyFlows.put(flow.key, flow);
     }
 
@@ -421,7 +433,10 @@ public final class AdmissionControl {
         advanceTicket(ticket, nowNanos);
     }
 
-    /** A busy flow steers only its own limit, so its slow requests throttle no other workspace. */
+    /**
+     * A few busy flows steer only their own limits, so their slow requests throttle no other workspace. An overload can make all flows
+     * busy, and none could lower the latency alone.
+     */
     private void recordSample(Ticket ticket, long latencyNanos, boolean search, long nowNanos) {
         Flow flow = ticket.flow;
         if (flow.queue != null) {
@@ -439,12 +454,10 @@ public final class AdmissionControl {
                     flow.queue,
                     flow.queue.isFlooded() ? FLOOD_TARGET_NANOS : factor * ticket.kind.targetDelayNanos,
                     nowNanos);
-            if (ticket.kind.revokesAccess() && !flow.queue.isFlooded()) {
-                // The queue refuses nothing, so it would grow for as long as the overload of others keeps the latency
-                // high.
-                flow.queue.limit.raiseLimit(ticket.kind.initialLimit);
+            if (busyFlows.size() < MANY_BUSY_FLOW_COUNT || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {
+                return;
             }
-            return;
+            flow.sharedSampleNanos = nowNanos;
         }
         if (ticket.cost > 1 || ticket.kind == RequestKind.BATCH) {
             return;
@@ -499,7 +512,7 @@ public final class AdmissionControl {
                     ApiException.quoteInput(flow.key.workspaceId()),
                     flow.key.kind());
         } else if (!flooding && queue.isFlooded()) {
-            queue.endFlood(flow.key.kind().initialLimit, nowNanos);
+            queue.endFlood(flow.key.kind(), nowNanos);
         }
     }
 

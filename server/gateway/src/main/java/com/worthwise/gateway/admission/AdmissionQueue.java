@@ -93,18 +93,20 @@ final class AdmissionQueue {
     void startFlood(long nowNanos) {
         flooded = true;
         floodStartPeakPerSecond = peakPerSecond;
+        limit.setMinLimit(1);
         limit.dropToMinimum(nowNanos);
     }
 
-    /** Measures the capacity anew, from a limit of at least {@code minLimit}. */
-    void endFlood(double minLimit, long nowNanos) {
+    /** Measures the capacity anew, from at least the first limit of {@code kind}. */
+    void endFlood(RequestKind kind, long nowNanos) {
         flooded = false;
         overloaded = false;
         arrivalsPerSecond = 0;
         growingWindowCount = 0;
         peakPerSecond = Math.min(peakPerSecond, floodStartPeakPerSecond);
         capacityPerSecond = peakPerSecond;
-        limit.restart(Math.max(minLimit, limit.getLimit()), nowNanos);
+        limit.setMinLimit(kind.getMinLimit());
+        limit.restart(Math.max(kind.initialLimit, limit.getLimit()), nowNanos);
     }
 
     boolean isEmpty() {

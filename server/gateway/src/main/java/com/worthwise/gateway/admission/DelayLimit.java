@@ -61,7 +61,7 @@ final class DelayLimit {
     /** A period is late if the log has deferred one put for this many that completed. */
     private static final int COMPLETIONS_PER_DEFERRAL = 8;
 
-    private final double minLimit;
+    private double minLimit;
     private final boolean unlimitedAtRest;
     private final long minPeriodNanos;
     private final int fullSampleCount;
@@ -137,6 +137,10 @@ final class DelayLimit {
     /** Returns true if deferrals caused the latest decrease. The log can then defer every put for a second, whatever its capacity. */
     boolean isDeferring() {
         return deferring;
+    }
+
+    void setMinLimit(double newMinLimit) {
+        minLimit = newMinLimit;
     }
 
     /** Makes the following periods measure the base latency at the lowest limit. */

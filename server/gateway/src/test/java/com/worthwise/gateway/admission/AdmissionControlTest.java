@@ -159,6 +159,34 @@ class AdmissionControlTest {
         assertThat(computePercentile(deletes, 99)).isLessThan(2000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {24, 60})
+    void overloadThatMakesEveryWorkspaceBusyKeepsSearchesFast(int workspaceCount) {
+        startLoad(3 * CAPACITY, 40, _ -> {
+            int workspace = random.nextInt(workspaceCount);
+            return createRequest("workspace-" + workspace, workspace % PARTITION_COUNT);
+        });
+        simulation.runFor(Duration.ofSeconds(45));
+
+        assertThat(countServed(select(15, 40, _ -> true)) / 25).isGreaterThan(CAPACITY * 9 / 10);
+        assertThat(computePercentile(select(15, 40, RequestKind.READ), 99)).isLessThan(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 300})
+    void burstOfRestrictionsThatTheClusterCanServeDoesNotQueue(int extraMillis) {
+        startLoad(CAPACITY / 10, 40, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        // The rounds of writes are longer on a busy node, however many writes they carry.
+        extraLatencyNanos = extraMillis * MILLI;
+        startLoad(2000, 30, _ -> new Request("large", 0, RequestKind.RESTRICTION, WRITE_WORK_NANOS / 4));
+        simulation.runFor(Duration.ofSeconds(40));
+
+        List<Outcome> restrictions = select(10, 40, RequestKind.RESTRICTION);
+        assertThat(restrictions).hasSizeGreaterThan(59_000).allMatch(Outcome::served);
+        assertThat(computePercentile(restrictions, 99)).isLessThan(5000);
+    }
+
     @Test
     void pauseOfTwoSecondsRefusesNothing() {
         startLoad(CAPACITY / 2, 30, this::createRequest);
