@@ -22,6 +22,7 @@ the workspace's latest version, which then covers all of its documents. They rai
 The condition holds from cluster version 5.
 
 **Tests.** `WriteSimulationTest.clientsResendDoesNotUndoAnOverwritingRestore` and `batchFieldReplacesTheBoundOfTheHeader`, and three cases in `clients/retry-cases.json`.
+On real processes, the page stayed restricted with each client's single and batch write, and became public in all six cases when the proxy removed the header.
 
 ## The sink
 

@@ -6,8 +6,8 @@
 
 **Cause:** The sink discarded the schemas, which name Debezium's own types.
 
-**Fix:** `LogicalValues` decodes them. The placeholder is a text wherever Debezium has the whole row, and the example's table refuses nested readers. A floating-point `NaN` is not fixed: the JSON converter reads it as 0 before the sink sees it.
+**Fix:** `LogicalValues` decodes them. The placeholder is a text wherever Debezium has the whole row, and the example's table refuses nested readers. Kafka's JSON converter reads `NaN` and the infinities as 0, so the example gives the sink `ExactJsonConverter`. Such a row is then invalid, like any without a JSON form.
 
-**Test:** `DebeziumFormatsTest.logicalTypeBecomesANumber` and `SinkTaskTest.textOfAWholeRowCanEqualThePlaceholder`.
+**Test:** `DebeziumFormatsTest.logicalTypeBecomesANumber` and `notANumberDoesNotBecomeZero`, and `SinkTaskTest.textOfAWholeRowCanEqualThePlaceholder`.
 
-**Cost:** Stored attributes change only when their rows are published again.
+**Cost:** Stored attributes change only when their rows are published again. The converter parses a record twice if it has a floating-point zero.

@@ -3,7 +3,9 @@ package com.worthwise.kafka;
 import com.worthwise.client.model.WriteOperation;
 import com.worthwise.kafka.ChangeWriter.Outcome;
 import com.worthwise.kafka.ChangeWriter.Verdict;
+import com.worthwise.kafka.PendingChange.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
@@ -79,7 +82,7 @@ final class ChangeFeed {
             removeSupersededChanges(change);
             Optional.ofNullable(recordOutcome(change, outcome, predecessors)).ifPresent(added::add);
         }
-        added.removeIf(entry -> pending.findChange(entry.key.page(), entry.key.patch()) != entry);
+        added.removeIf(entry -> !pending.containsChange(entry));
         List<Outcome> restrictions = restrictPages(added);
         boolean isOutage = !restrictions.isEmpty()
                 && restrictions.stream().allMatch(ChangeFeed::needsRetry)
@@ -104,6 +107,9 @@ final class ChangeFeed {
             int refusedCount = 0;
             for (PendingChange entry : entries) {
                 Outcome outcome = outcomes.next();
+                if (!pending.containsChange(entry)) {
+                    continue;
+                }
                 if (needsRetry(entry.getChange(), outcome)) {
                     refusedCount++;
                     scheduleRetry(entry, outcome);
@@ -111,8 +117,11 @@ final class ChangeFeed {
                     pending.removeChange(entry);
                     Optional.ofNullable(recordOutcome(entry.getChange(), outcome, entry.predecessors))
                             .ifPresent(added::add);
-                    PendingChange patch = pending.findChange(entry.key.page(), true);
-                    if (!entry.key.patch() && patch != null && patch.error != null && !added.contains(patch)) {
+                    PendingChange patch = pending.findChange(entry.key.page(), Kind.PATCH);
+                    if (entry.key.kind() == Kind.PUT
+                            && patch != null
+                            && patch.error != null
+                            && !added.contains(patch)) {
                         // Its fence has waited for this put to create the page.
                         added.add(patch);
                     }
@@ -160,18 +169,28 @@ final class ChangeFeed {
         return outcomes;
     }
 
+    /** Returns the version of a pending change that supersedes {@code change}, or null. */
     private @Nullable Long findHigherPendingVersion(PageChange change) {
-        PendingChange entry = pending.findChange(change.page(), false);
-        if (change.hasOperation("patch") && !isNewer(entry, change)) {
-            entry = pending.findChange(change.page(), true);
-        }
-        return entry != null && isNewer(entry, change) ? entry.version : null;
+        Kind changeKind = PendingChange.Key.fromChange(change).kind();
+        return Stream.of(Kind.values())
+                .filter(kind -> supersedesKind(kind, changeKind))
+                .map(kind -> pending.findChange(change.page(), kind))
+                .filter(entry -> isNewer(entry, change))
+                .map(entry -> Objects.requireNonNull(entry).version)
+                .max(Comparator.naturalOrder())
+                .orElse(null);
     }
 
+    /** A put supersedes a delete only once it has applied, because the deleted text stays until then. */
+    private static boolean supersedesKind(Kind later, Kind earlier) {
+        return later == earlier || later == Kind.DELETE || earlier == Kind.PATCH;
+    }
+
+    /** A delete that stays pending excludes its predecessors itself. */
     private @Nullable Predecessors findPredecessors(PageChange change) {
         Predecessors predecessors = null;
-        for (boolean patch : List.of(true, false)) {
-            PendingChange entry = pending.findChange(change.page(), patch);
+        for (Kind kind : change.hasOperation("delete") ? List.of(Kind.values()) : List.of(Kind.PATCH, Kind.PUT)) {
+            PendingChange entry = pending.findChange(change.page(), kind);
             if (entry != null && !isNewer(entry, change)) {
                 predecessors = Predecessors.addChange(predecessors, entry, change);
             }
@@ -180,9 +199,10 @@ final class ChangeFeed {
     }
 
     private void removeSupersededChanges(PageChange change) {
-        for (boolean patch : change.hasOperation("patch") ? List.of(true) : List.of(true, false)) {
-            PendingChange entry = pending.findChange(change.page(), patch);
-            if (entry != null && !isNewer(entry, change)) {
+        Kind changeKind = PendingChange.Key.fromChange(change).kind();
+        for (Kind kind : Kind.values()) {
+            PendingChange entry = pending.findChange(change.page(), kind);
+            if (entry != null && supersedesKind(changeKind, kind) && !isNewer(entry, change)) {
                 pending.removeChange(entry);
                 if (entry.error != null && !entry.reported) {
                     LOGGER.warn(
@@ -197,6 +217,13 @@ final class ChangeFeed {
     /** Returns the change that has become pending, or null if {@code change} is finished. */
     private @Nullable PendingChange recordOutcome(
             PageChange change, Outcome outcome, @Nullable Predecessors predecessors) {
+        PendingChange delete = pending.findChange(change.page(), Kind.DELETE);
+        if (delete != null
+                && change.hasOperation("put")
+                && (outcome.verdict() == Verdict.APPLIED || outcome.verdict() == Verdict.STALE)
+                && !isNewer(delete, change)) {
+            pending.removeChange(delete);
+        }
         if (change.version() != null && outcome.isStaleFor(change.version())) {
             replays.recordStaleChange(change, Objects.requireNonNull(outcome.storedVersion()));
             return null;
@@ -289,7 +316,7 @@ final class ChangeFeed {
         return needsRetry(outcome)
                 || (change.hasOperation("patch")
                         && outcome.code().equals("not_found")
-                        && pending.findChange(change.page(), false) != null);
+                        && pending.findChange(change.page(), Kind.PUT) != null);
     }
 
     private static boolean needsRetry(Outcome outcome) {

@@ -6,6 +6,7 @@ import com.worthwise.kafka.ChangeWriter.Outcome;
 import com.worthwise.kafka.ChangeWriter.StoredPage;
 import com.worthwise.kafka.ChangeWriter.Verdict;
 import com.worthwise.kafka.PageChange.PageId;
+import com.worthwise.kafka.PendingChange.Kind;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -124,7 +125,7 @@ final class PageRestrictor {
     }
 
     private boolean followsWaitingPut(PendingChange entry) {
-        PendingChange put = entry.key.patch() ? pending.findChange(entry.key.page(), false) : null;
+        PendingChange put = entry.key.kind() == Kind.PATCH ? pending.findChange(entry.key.page(), Kind.PUT) : null;
         return put != null && put.queue != null;
     }
 

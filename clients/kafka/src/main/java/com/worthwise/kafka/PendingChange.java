@@ -8,10 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A change that is not finished, and so holds back the committed offset of its partition. */
 final class PendingChange {
-    /** A patch does not replace the text of an earlier put, so both can be pending. */
-    record Key(PageId page, boolean patch) {
+    /** An invalid record counts as a put. */
+    enum Kind {
+        PUT,
+        PATCH,
+        DELETE
+    }
+
+    /** A patch does not replace the text of an earlier put, nor does a refused put remove a deleted text, so all can be pending. */
+    record Key(PageId page, Kind kind) {
         static Key fromChange(PageChange change) {
-            return new Key(change.page(), change.hasOperation("patch"));
+            return new Key(
+                    change.page(),
+                    change.hasOperation("patch") ? Kind.PATCH : change.hasOperation("delete") ? Kind.DELETE : Kind.PUT);
         }
     }
 

@@ -19,7 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest unfinished change of each page. Above {@code maxBytes}, changes whose pages are restricted are evicted: only their
+ * The latest unfinished change of each page and kind. Above {@code maxBytes}, changes whose pages are restricted are evicted: only their
  * offsets remain, and they are read from the topic again when their queue has drained.
  */
 final class PendingChanges {
@@ -46,8 +46,12 @@ final class PendingChanges {
     }
 
     @Nullable
-    PendingChange findChange(PageId page, boolean patch) {
-        return changesByKey.get(new PendingChange.Key(page, patch));
+    PendingChange findChange(PageId page, PendingChange.Kind kind) {
+        return changesByKey.get(new PendingChange.Key(page, kind));
+    }
+
+    boolean containsChange(PendingChange pending) {
+        return pending.equals(changesByKey.get(pending.key));
     }
 
     @Nullable

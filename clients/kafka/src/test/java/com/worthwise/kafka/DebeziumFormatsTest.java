@@ -2,7 +2,6 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.worthwise.simulator.KnownFailure;
 import io.debezium.data.SpecialValueDecimal;
 import io.debezium.data.VariableScaleDecimal;
 import io.debezium.time.MicroTimestamp;
@@ -17,12 +16,11 @@ import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DebeziumFormatsTest {
     /** 2026-03-03T00:00:00Z */
@@ -49,21 +47,30 @@ class DebeziumFormatsTest {
         assertThat(Row.fromValue(row).getAttribute("column")).isEqualTo(expected);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the JSON converter writes NaN as a string, and reads that as 0",
-            withExceptions = KnownFailure.class)
-    void notANumberDoesNotBecomeZero() {
-        Schema schema =
-                SchemaBuilder.struct().field("column", Schema.FLOAT64_SCHEMA).build();
-        try (JsonConverter converter = new JsonConverter()) {
-            converter.configure(Map.of(), false);
-            byte[] json = converter.fromConnectData("pages", schema, new Struct(schema).put("column", Double.NaN));
-            Object attribute = Row.fromValue(
-                            converter.toConnectData("pages", json).value())
-                    .getAttribute("column");
+    @ParameterizedTest
+    @ValueSource(doubles = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0})
+    void notANumberDoesNotBecomeZero(double number) {
+        Schema rowSchema = SchemaBuilder.struct()
+                .field("double", Schema.FLOAT64_SCHEMA)
+                .field("real", Schema.OPTIONAL_FLOAT32_SCHEMA)
+                .field(
+                        "unset",
+                        SchemaBuilder.float64().optional().defaultValue(1.0).build())
+                .build();
+        Schema schema = SchemaBuilder.struct().field("after", rowSchema).build();
+        Struct event = new Struct(schema)
+                .put("after", new Struct(rowSchema).put("double", number).put("real", (float) number));
+        try (JsonConverter writer = new JsonConverter();
+                JsonConverter reader = new ExactJsonConverter()) {
+            writer.configure(Map.of("replace.null.with.default", false), false);
+            reader.configure(Map.of(), false);
+            Object value = reader.toConnectData("pages", writer.fromConnectData("pages", schema, event))
+                    .value();
 
-            KnownFailure.runAssertion(() -> assertThat(attribute).isNotEqualTo(0.0));
+            Row row = Row.fromValue(Row.fromValue(value).getValue("after"));
+            assertThat(row.getAttribute("double")).isEqualTo(number);
+            assertThat(row.getAttribute("real")).isEqualTo((float) number);
+            assertThat(row.getAttribute("unset")).isNull();
         }
     }
 

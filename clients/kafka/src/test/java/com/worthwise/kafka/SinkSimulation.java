@@ -85,6 +85,9 @@ final class SinkSimulation implements AutoCloseable {
     /** The rows whose latest text was in an invalid record. */
     private final Set<Integer> skippedTextIds = new HashSet<>();
 
+    /** The texts of deleted rows. */
+    private final Set<Object> deletedTexts = new HashSet<>();
+
     private long versionStep = 2;
     private long nowMillis = 1_000_000;
     private long lastVersion = 1;
@@ -158,6 +161,10 @@ final class SinkSimulation implements AutoCloseable {
         if (before != null) {
             // The delete has the row's version plus 1, which no later change may have.
             lastVersion += 2 - versionStep;
+            events.stream()
+                    .filter(event -> event.id() == id && event.value().get("after") != null)
+                    .forEach(
+                            event -> deletedTexts.add(((Map<?, ?>) event.value().get("after")).get("text")));
             publishEvent(id, "d", before, null);
         }
     }
@@ -234,11 +241,12 @@ final class SinkSimulation implements AutoCloseable {
         }
     }
 
-    /** Requires that each page has a row, and no reader whom that row does not allow. */
+    /** Requires that each page has a row, no text of a deleted row, and no reader whom that row does not allow. */
     void assertPagesAreRestricted(int workspaceIndex) {
         Map<String, Map<String, Object>> rows = listRows(workspaceIndex);
         for (DocumentRecord page : listPages(workspaceIndex)) {
             assertThat(rows).containsKey(page.documentId());
+            assertThat(deletedTexts).doesNotContain(page.text());
             List<?> readers = (List<?>) rows.get(page.documentId()).get("readers");
             assertThat(readers.contains("*") || readers.containsAll(page.readers()))
                     .as("page=%s is within readers=%s", page, readers)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +171,32 @@ class SinkSimulationTest {
             run.crashWorker(0);
             run.pollWorkers(400);
             run.assertPagesEqualRows(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void unappliedPutOfAReusedIdLeavesNoDeletedText(boolean isInvalid, boolean crashes) {
+        try (SinkSimulation run = startRunWithInvalidRows(12, AMPLE_BYTES)) {
+            run.putRow(0, 0, PUBLIC);
+            run.pollWorkers(20);
+            run.setFault(0, Fault.OUTAGE);
+            run.deleteRow(0);
+            run.pollWorkers(20);
+            run.putRow(0, 0, isInvalid ? INVALID_READERS : PUBLIC);
+            run.pollWorkers(20);
+            if (crashes) {
+                run.getWorker(0).commitOffsets();
+                run.crashWorker(0);
+            }
+            run.setFault(0, Fault.QUOTA);
+            run.pollWorkers(40);
+            assertThat(run.listPages(0)).isEmpty();
+
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(400);
+            run.assertPagesEqualRows(0);
+            run.assertAllOffsetsAreCommitted();
         }
     }
 

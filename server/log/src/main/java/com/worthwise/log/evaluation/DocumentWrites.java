@@ -122,7 +122,7 @@ public final class DocumentWrites {
         if (fields.contains(Field.TEXT) && put.hasDelta() && !Changes.hasBaseChunks(previous, put.getDelta())) {
             return Decision.createResult(Outcome.BASE_REPLACED, 0);
         }
-        if (operation.hasPatch() && liveVersion == 0) {
+        if (operation.hasPatch() && !operation.hasRestriction() && liveVersion == 0) {
             return Decision.createResult(Outcome.NOT_FOUND, 0);
         }
         // No field would record the source version of an empty patch, so each retry would get a new version.

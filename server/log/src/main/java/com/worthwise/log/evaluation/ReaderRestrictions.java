@@ -16,7 +16,8 @@ final class ReaderRestrictions {
 
     /**
      * Returns {@code operation} with the readers that {@code stored} has after it. The requested readers belong to a text that was
-     * not written, so they gain no access to a stored text that is restricted.
+     * not written, so they gain no access to a stored text that is restricted. A tombstone's readers are narrowed too, because
+     * a later put without readers gets them.
      */
     static WriteOperation narrowPatch(WriteOperation operation, DocumentRow stored) {
         Restriction restriction = operation.getRestriction();
@@ -25,7 +26,7 @@ final class ReaderRestrictions {
         WriteOperation.Builder narrowed = operation.toBuilder();
         narrowed.getPatchBuilder()
                 .setReaders(
-                        isStale || !stored.hasHeader()
+                        isStale
                                 ? stored.getReaders()
                                 : narrowReaders(
                                         stored.getReaders(),

@@ -123,6 +123,19 @@ class RestoreApiTest {
     }
 
     @Test
+    void restrictionNarrowsTheReadersThatATombstoneKeeps() {
+        writePage("put", "'text': 'one', 'readers': ['*']", 200);
+        writePage("delete", "'source_version': 1", 200);
+
+        writePage("restrict", "'source_version': 2, 'readers': ['hr']", 200);
+
+        workspace.getDocument("page").requireProblem(404, "not_found");
+        assertThat(readRestrictedCount()).isOne();
+        writePage("put", "'text': 'two'", 200);
+        assertField("readers", "['hr']");
+    }
+
+    @Test
     void restrictionOfAnAbsentDocumentReturnsAnExistingVersion() {
         long version = workspace.putText("other", "one");
 
