@@ -462,3 +462,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The term is still ignored, and the response [says so](bugs/long-query-is-cut-silently.md); second reader: pending |
 | `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter; second reader: pending |
 | `DebeziumFormatsTest.notANumberDoesNotBecomeZero` | It reads with the [example's converter](bugs/sink-attribute-types.md), requires the exact value for three numbers and two types, and passes | Second reader: pending |
+| `SinkTaskTest.replayDoesNotCrossAReopening` | It also replays a restricted record, and requires that this leaves no tombstone and narrows no later put | Second reader: pending |

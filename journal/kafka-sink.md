@@ -68,7 +68,7 @@ A third one's rows took 0.5 to 0.8 s, no page was more public than its row, and 
 
 | Option | Result |
 |---|---|
-| The log stores a restriction's version | The simplest, and it would cover every client. It changes the row format, which could not be validated in time. Not built |
+| The log stores a restriction's version | The simplest, and it would cover every client. It changes the row format, which could not be validated in time. [Built later](bugs/older-write-undoes-restriction.md) |
 | Retry puts with `if_version` | A first attempt or the put of an absent page can be delayed too. Not built |
 | Fence only after an unknown outcome | The client's failover hides a timeout behind the next gateway's 403. Not built |
 | Fence only at a version that no record has, and else repeat the restriction with each retry | Built first. With consecutive versions, as `@offset` gives, the test showed a public page between two retries |

@@ -31,7 +31,7 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Clients and gateway
 
-- `import` reads a self-extracting zip as JSON Lines, and one damaged name length prints "cannot read the zip archive: null". Both exit with 1.
+- `import` reads a self-extracting zip as JSON Lines. It exits with 1 and writes nothing, so that was left.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
 
 ## Fixes that no independent tester has attacked on real processes
@@ -67,7 +67,7 @@ Independent testers (models) left these without a script.
 - `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
 - An embedder that answers 429 with `Retry-After: 2` during one workspace's flood failed 15% of the others' searches, in one run.
 - The TypeScript client drops `NaN` and `Infinity` attributes, and a fractional `timeout_ms` gives 503 after 29 s. Python's records turn `-0` into `0`.
-- An import line with `"document_id":7.0` does not restrict page `7`. Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
+- Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
 - Recall above 100,000 chunks was 0.923 after [an overload](where-the-time-goes.md), from few samples. Two of 430 hybrid queries on real text had a recall below 0.5.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.
 - On nine machines, the source of a vector shard's split (2.6 million chunks, a heap of 512 MiB) allocated 1.5 GB/s and promoted 40% of it, with 69 full collections in 5 minutes. No profile covers it. `RowExporter` bounds a response, but opens new cursors for each, and their buffers were not measured.

@@ -244,13 +244,14 @@ final class ChangeFeed {
             commitRequester.run();
             return null;
         }
-        // After a conflict the stored readers have this very version. An erased page can have been restored from a
-        // backup.
+        // After a conflict the stored readers have this very version.
+        WriteOperation restriction = outcome.status() == 409
+                ? change.createRestriction(Objects.requireNonNull(change.version()))
+                : change.createRestriction();
+        // An erased page can have been restored from a backup.
         PendingChange entry = new PendingChange(
                 change,
-                outcome.status() == 409
-                        ? change.createRestriction(Objects.requireNonNull(change.version()))
-                        : change.createRestriction());
+                outcome.verdict() == Verdict.ERASED ? PageRestrictor.limitToLivePage(restriction) : restriction);
         entry.predecessors = predecessors;
         entry.conflicts = outcome.status() == 409;
         pending.addChange(entry);

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restricts the pages of pending changes. A {@code restrict} neither stores nor reveals a source version, so two operations can
+ * Restricts the pages of pending changes. A {@code restrict} reveals no source version, and before cluster version 5 stores none, so two operations can
  * precede it. A probe finds the stored version. A fence, which is a patch of the readers or a delete, stores a version that excludes
  * the {@link Predecessors}.
  */
@@ -45,9 +45,31 @@ final class PageRestrictor {
         outcomes.putAll(sendOperations(entries, entry -> createFence(entry, outcomes.get(entry))));
         outcomes.putAll(sendOperations(
                 entries, entry -> hasVerdict(outcomes.get(entry), Verdict.RETRY) ? null : entry.restriction));
+        outcomes.putAll(sendOperations(entries, entry -> createLiveRestriction(entry, outcomes.get(entry))));
         return entries.stream()
                 .map(entry -> Objects.requireNonNull(outcomes.get(entry)))
                 .toList();
+    }
+
+    /** Returns a restriction that leaves neither a tombstone nor its source version, which a restored source can use again. */
+    static WriteOperation limitToLivePage(WriteOperation restriction) {
+        return restriction.withIfVersion(UNREACHABLE_VERSION);
+    }
+
+    /** Returns the second attempt of {@link #limitToLivePage}, whose first has only found the page's version, or null. */
+    private static @Nullable WriteOperation createLiveRestriction(PendingChange entry, @Nullable Outcome first) {
+        StoredPage stored = first == null ? null : first.storedPage();
+        WriteOperation restriction = entry.restriction;
+        if (stored == null || restriction == null || restriction.ifVersion() == null) {
+            return null;
+        }
+        // Without a source version, a restriction narrows a tombstone and stores nothing else.
+        return stored.isLive()
+                ? restriction.withIfVersion(stored.liveVersion())
+                : WriteOperation.restrict(
+                        restriction.workspaceId(),
+                        restriction.documentId(),
+                        Objects.requireNonNull(restriction.fields().readers()));
     }
 
     /** Returns true if {@code outcome} means that the fence of an invalid patch waits for a put to create its page. */

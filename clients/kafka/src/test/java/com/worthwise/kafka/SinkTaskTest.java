@@ -221,18 +221,19 @@ class SinkTaskTest {
 
     @Test
     void replayDoesNotCrossAReopening() {
-        List<SinkRecord> records = List.of(createEvent("c", null, createRow(1, PUBLIC)));
+        List<SinkRecord> records =
+                List.of(createEvent("c", null, createRow(1, PUBLIC)), createEvent("c", null, createRow(5, ANN)));
         putRecords(records);
         client.reopenWorkspace(workspaceId, client.deleteWorkspace(workspaceId).version());
 
         restartTask();
         putRecords(records);
 
-        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+        assertThat(client.listRecords(workspaceId, 10, null).records()).isEmpty();
         now = Instant.now().plusSeconds(60);
         putRows(createRow(3, PUBLIC));
-        assertThat(readPage().text()).isEqualTo("text 3");
-        assertThat(findCommittedOffset()).isEqualTo(2);
+        assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("text 3", PUBLIC);
+        assertThat(findCommittedOffset()).isEqualTo(3);
     }
 
     @ParameterizedTest
@@ -282,6 +283,24 @@ class SinkTaskTest {
         assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("restored", ANN);
         putRecords(List.of(delete));
         assertThat(client.getDocument(workspaceId, "7")).isEmpty();
+    }
+
+    /** After partitions are added, another task can have the older record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void olderRecordUndoesNoRestrictionOfAnInvalidOne(boolean pageExists) {
+        hasDeadLetterQueue = true;
+        if (pageExists) {
+            putRows(createRow(1, PUBLIC));
+        }
+        putRows(replaceField(createRow(5, ANN), "text", 5));
+
+        restartTask();
+        putRows(createRow(3, PUBLIC));
+
+        assertThat(readPage()).extracting(Document::text, Document::readers).containsExactly("text 3", ANN);
+        putRows(createRow(7, PUBLIC));
+        assertThat(readPage().readers()).isEqualTo(PUBLIC);
     }
 
     @Test

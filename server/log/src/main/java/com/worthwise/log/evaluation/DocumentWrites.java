@@ -1,6 +1,7 @@
 package com.worthwise.log.evaluation;
 
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.ReaderLimit;
 import com.worthwise.log.message.SourceVersion;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
@@ -35,6 +36,7 @@ public final class DocumentWrites {
     private final TextStatus textStatus;
     private final WorkspaceRow workspace;
     private final DocumentRow previous;
+    private final @Nullable ReaderLimit newLimit;
 
     DocumentWrites(WriteTransaction transaction, WriteOperation operation, TextStatus textStatus) {
         this.transaction = transaction;
@@ -42,7 +44,11 @@ public final class DocumentWrites {
         rules = transaction.getRules();
         workspace = transaction.readWorkspace(Keys.getWorkspaceKey(operation.getKey()));
         previous = transaction.readDocument(operation.getKey());
-        this.operation = operation.hasRestriction() ? ReaderRestrictions.narrowPatch(operation, previous) : operation;
+        newLimit = rules.recordsOverwrites() ? ReaderRestrictions.createLimit(operation, previous) : null;
+        // A document that was never put has no readers to narrow, so it gets those of the limit.
+        this.operation = operation.hasRestriction() && (newLimit == null || previous.hasReaders())
+                ? ReaderRestrictions.narrowPatch(operation, previous)
+                : operation;
     }
 
     Decision evaluateOperation() {
@@ -53,7 +59,18 @@ public final class DocumentWrites {
         if (rules.tracksLostSources() && LostSources.refusesOperation(previous, operation)) {
             return new Decision.Unchanged(Outcome.SOURCE_VERSIONS_LOST, 0);
         }
-        if (operation.hasRestriction() && operation.getPatch().getReaders().equals(previous.getReaders())) {
+        // A recovery can give a row a lower version, and the result must be one that the partition has assigned.
+        long overwrittenVersion = Math.min(previous.getOverwrittenVersion(), previous.getVersion());
+        // Operations without effect are refused too, so that a client can resend all of a document's in their order.
+        if (operation.hasMaxOverwrittenVersion() && overwrittenVersion > operation.getMaxOverwrittenVersion()) {
+            return new Decision.Unchanged(
+                    Decision.createResult(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion).toBuilder()
+                            .setCommittedVersion(workspace.getLatestVersion())
+                            .build());
+        }
+        if (operation.hasRestriction()
+                && newLimit == null
+                && operation.getPatch().getReaders().equals(previous.getReaders())) {
             // A document that was never written has no version of its own.
             return new Decision.Unchanged(DocumentRestore.createUnchangedResult(previous).toBuilder()
                     .setVersion(previous.getVersion() > 0 ? previous.getVersion() : workspace.getLatestVersion())
@@ -76,16 +93,8 @@ public final class DocumentWrites {
         if (result != null) {
             return new Decision.Unchanged(addStoredState(result));
         }
-        // A recovery can give a row a lower version, and the result must be one that the partition has assigned.
-        long overwrittenVersion = Math.min(previous.getOverwrittenVersion(), previous.getVersion());
-        if (OverwriteRecords.isUndone(operation, previous)) {
-            return new Decision.Unchanged(Outcome.UNDONE_BY_RESTORE, overwrittenVersion);
-        }
-        return operation.hasMaxOverwrittenVersion() && overwrittenVersion > operation.getMaxOverwrittenVersion()
-                ? new Decision.Unchanged(
-                        Decision.createResult(Outcome.DOCUMENT_OVERWRITTEN, overwrittenVersion).toBuilder()
-                                .setCommittedVersion(workspace.getLatestVersion())
-                                .build())
+        return OverwriteRecords.isUndone(operation, previous)
+                ? new Decision.Unchanged(Outcome.UNDONE_BY_RESTORE, overwrittenVersion)
                 : createChange(fields);
     }
 
@@ -195,6 +204,11 @@ public final class DocumentWrites {
                 .setLogTimeMillis(transaction.getLogTimeMillis());
         SourceOrder.recordWrite(operation, rules.ordersFields() ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
+        if (newLimit != null) {
+            row.setReaderLimit(newLimit);
+        } else if (row.hasReaderLimit() && fields.contains(Field.READERS)) {
+            ReaderRestrictions.applyLimit(operation, row);
+        }
         if (operation.hasRestore()) {
             DocumentRestore.completeRow(operation, previous, row);
         }

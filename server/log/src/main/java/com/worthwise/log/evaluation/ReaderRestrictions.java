@@ -1,7 +1,9 @@
 package com.worthwise.log.evaluation;
 
 import com.worthwise.log.message.DocumentRow;
+import com.worthwise.log.message.ReaderLimit;
 import com.worthwise.log.message.WorkspaceRow;
+import com.worthwise.log.rows.LostSources;
 import com.worthwise.log.rows.SourceOrder;
 import com.worthwise.log.rows.SourceOrder.Field;
 import com.worthwise.protocol.message.Restriction;
@@ -9,6 +11,7 @@ import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides a {@link Restriction}, and counts the restricted rows of a workspace, which are those whose readers lack {@code *}. */
 final class ReaderRestrictions {
@@ -32,6 +35,38 @@ final class ReaderRestrictions {
                                         stored.getReaders(),
                                         operation.getPatch().getReaders()));
         return narrowed.build();
+    }
+
+    /**
+     * Returns what {@code stored} must remember of {@code operation}, so that an older write cannot undo it, or null. A restriction
+     * with {@code if_version} concerns only that version.
+     */
+    static @Nullable ReaderLimit createLimit(WriteOperation operation, DocumentRow stored) {
+        Restriction restriction = operation.getRestriction();
+        StringList readers = operation.getPatch().getReaders();
+        return restriction.hasSourceVersion()
+                        && !operation.hasIfVersion()
+                        && !isPublic(readers)
+                        && !LostSources.hasLostSources(stored)
+                        && restriction.getSourceVersion() > SourceOrder.getSourceVersion(stored, Field.READERS)
+                        && (!stored.hasReaderLimit()
+                                || restriction.getSourceVersion()
+                                        > stored.getReaderLimit().getSourceVersion())
+                ? ReaderLimit.newBuilder()
+                        .setSourceVersion(restriction.getSourceVersion())
+                        .setReaders(readers)
+                        .build()
+                : null;
+    }
+
+    /** Narrows the readers that {@code operation} has set in {@code row} if it is older than the row's limit, or else removes that. */
+    static void applyLimit(WriteOperation operation, DocumentRow.Builder row) {
+        ReaderLimit limit = row.getReaderLimit();
+        if (operation.hasSourceVersion() && operation.getSourceVersion() < limit.getSourceVersion()) {
+            row.setReaders(narrowReaders(row.getReaders(), limit.getReaders()));
+        } else if (!operation.hasRestriction()) {
+            row.clearReaderLimit();
+        }
     }
 
     /** Returns {@code workspace}, with a count of 0 if it was never written. */

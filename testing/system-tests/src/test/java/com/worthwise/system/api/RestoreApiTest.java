@@ -135,6 +135,26 @@ class RestoreApiTest {
         assertField("readers", "['hr']");
     }
 
+    @ParameterizedTest
+    @CsvSource({"put,4,['hr']", "patch,4,['hr']", "put,5,['*']", "put,null,['*']"})
+    void restrictionNarrowsTheReadersOfAnOlderWrite(String operationName, String sourceVersion, String expected) {
+        writePage("put", "'text': 'one', 'source_version': 1, 'readers': ['hr']", 200);
+        writePage("restrict", "'source_version': 5, 'readers': ['hr']", 200);
+        assertThat(writePage("restrict", "'source_version': 5, 'readers': ['hr']", 200)
+                        .path("unchanged")
+                        .asBoolean())
+                .isTrue();
+
+        writePage(
+                operationName,
+                (operationName.equals("put") ? "'text': 'two', " : "")
+                        + (sourceVersion.equals("null") ? "" : "'source_version': " + sourceVersion + ", ")
+                        + "'readers': ['*']",
+                200);
+
+        assertField("readers", expected);
+    }
+
     @Test
     void restrictionOfAnAbsentDocumentReturnsAnExistingVersion() {
         long version = workspace.putText("other", "one");

@@ -134,6 +134,18 @@ class WriteSimulationTest {
     }
 
     @Test
+    void boundRefusesAnOperationWithoutEffectToo() {
+        overwritePage();
+        Map<String, Object> restriction =
+                workspace.createOperation("restrict", "page", "readers", List.of("board"), "if_deleted_version", 0);
+
+        Reply reply = api.client.sendRequest(
+                "POST", "/v1/batch", Map.of("operations", List.of(restriction)), OVERWRITE_HEADER, "0");
+
+        assertThat(reply.requireSuccess().at("/results/0/code").asText()).isEqualTo("document_overwritten");
+    }
+
+    @Test
     void batchFieldReplacesTheBoundOfTheHeader() {
         long restoredVersion = overwritePage();
         Map<String, Object> put = workspace.createOperation(

@@ -105,6 +105,51 @@ final class ImportFailureTest {
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().text()).isEqualTo("two");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lineWithAFractionAsItsIdRestrictsThePageOrItsTombstone(boolean deleted) throws IOException {
+        client.putDocument(workspaceId, "7", DocumentWrite.ofText("one"));
+        if (deleted) {
+            client.deleteDocument(workspaceId, "7");
+        }
+        String line = "{'document_id': 7.0, 'text': 'two', 'readers': ['hr']}".replace('\'', '"');
+
+        assertThat(importPath(Files.writeString(directory.resolve("in.jsonl"), line))
+                        .exitCode())
+                .isEqualTo(1);
+
+        client.putDocument(workspaceId, "7", DocumentWrite.ofText("three"));
+        assertThat(client.getDocument(workspaceId, "7").orElseThrow().readers()).containsExactly("hr");
+    }
+
+    @Test
+    void exportFromBeforeADeletionChangesNoOlderField() throws IOException {
+        client.putDocument(workspaceId, "a", new DocumentWrite("deleted", "", List.of("bob"), Map.of(), 5L));
+        Path export = Files.writeString(
+                directory.resolve("export.jsonl"),
+                CommandResult.runOnCluster(cluster, "export", "--workspace", workspaceId)
+                        .requireOutput());
+        client.reopenWorkspace(workspaceId, client.deleteWorkspace(workspaceId).version());
+        client.putDocument(workspaceId, "a", new DocumentWrite("new", "", List.of("ann"), Map.of(), 1L));
+        long version = client.patchDocument(
+                        workspaceId, "a", DocumentWrite.EMPTY.withTitle("New").withSourceVersion(6))
+                .version();
+
+        assertThat(importPath(export).errors()).contains("has been deleted and reopened");
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().version()).isEqualTo(version);
+    }
+
+    @Test
+    void namesADamagedLengthInAnArchive() throws IOException {
+        Path archive = createArchive(Zip64Mode.Never, "a.md");
+        byte[] bytes = Files.readAllBytes(archive);
+        // The high byte of the name's length in the central directory.
+        bytes[new String(bytes, ISO_8859_1).lastIndexOf("PK\1\2") + 29] = 100;
+
+        assertThat(importPath(Files.write(archive, bytes)).errors()).contains("a length in it is damaged");
+    }
+
     @Test
     void lineThatWaitsForTheBacklogRestrictsTheStoredPageFirst() throws IOException {
         client.putDocument(workspaceId, "a", DocumentWrite.ofText("one"));

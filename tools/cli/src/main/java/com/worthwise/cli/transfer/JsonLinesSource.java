@@ -250,8 +250,8 @@ final class JsonLinesSource implements ImportSource {
         } catch (IllegalArgumentException e) {
             if (object.containsKey("readers") && object.containsKey("document_id")) {
                 unappliedReaders.addFailedLine(
-                        Objects.toString(object.get("workspace_id"), String.valueOf(workspaceId)),
-                        String.valueOf(object.get("document_id")),
+                        formatId(object.get("workspace_id") != null ? object.get("workspace_id") : workspaceId),
+                        formatId(object.get("document_id")),
                         location,
                         tryParseSourceVersion(object));
                 submitReaders(location, line, object, uploader);
@@ -274,7 +274,7 @@ final class JsonLinesSource implements ImportSource {
                 workspaceId != null ? List.of(workspaceId) : fields.getOrDefault("workspace_id", List.of());
         for (Object documentId : fields.getOrDefault("document_id", List.of())) {
             targetIds.forEach(targetId ->
-                    unappliedReaders.addFailedLine(targetId.toString(), documentId.toString(), location, null));
+                    unappliedReaders.addFailedLine(formatId(targetId), formatId(documentId), location, null));
         }
         if (fields.values().stream().allMatch(values -> values.size() == 1)) {
             Map<String, Object> object = new HashMap<>();
@@ -292,7 +292,7 @@ final class JsonLinesSource implements ImportSource {
         if (readers == null
                 || documentId == null
                 || targetId == null
-                || (workspaceId != null && !workspaceId.equals(targetId.toString()))) {
+                || (workspaceId != null && !workspaceId.equals(formatId(targetId)))) {
             return;
         }
         List<String> validReaders = (readers instanceof List<?> list ? list.stream() : Stream.of(readers))
@@ -303,8 +303,8 @@ final class JsonLinesSource implements ImportSource {
         uploader.accept(new ImportRecord.OfDocument(
                 location,
                 line.length() + 1L,
-                targetId.toString(),
-                DocumentRecord.ofFields(documentId.toString(), fields),
+                formatId(targetId),
+                DocumentRecord.ofFields(formatId(documentId), fields),
                 List.of(),
                 markers.isExported(line) ? Origin.INVALID_EXPORT : Origin.INVALID_LINE));
     }
@@ -382,6 +382,11 @@ final class JsonLinesSource implements ImportSource {
     private static String requireId(Map<String, Object> object, String name) {
         Object id = object.get(name);
         return id instanceof Integer || id instanceof Long ? id.toString() : requireString(object, name);
+    }
+
+    /** Returns the ID that an invalid line means. Data frames write an integer column that has gaps as 7.0. */
+    private static String formatId(@Nullable Object id) {
+        return id instanceof Number ? id.toString().replaceFirst("\\.0+$", "") : String.valueOf(id);
     }
 
     private static @Nullable String findString(Map<String, Object> object, String name) {

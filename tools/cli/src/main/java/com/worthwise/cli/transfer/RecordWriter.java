@@ -249,7 +249,13 @@ final class RecordWriter {
                 && (CONTENT_REFUSALS.contains(entry.getResult().status())
                         || QUOTA_EXCEEDED.equals(entry.getResult().code()))
                 && entry.record.document().readers() != null
-                && !isUnorderedCopy(entry);
+                && !isUnorderedCopy(entry)
+                && !precedesDeletion(entry);
+    }
+
+    /** The source versions of such a record have no order with the stored ones, so not even its readers may apply. */
+    private static boolean precedesDeletion(PendingRecord entry) {
+        return LATER_DELETION.equals(entry.changeRefusal);
     }
 
     private static boolean hasRestrictedReaders(DocumentRecord document) {
@@ -301,7 +307,7 @@ final class RecordWriter {
             workspaces.recordResult(entry, result);
             if (entry.changeRefusal == null) {
                 entry.mayHaveApplied |= result.toProblem().isOutcomeUnknown();
-            } else if (result.committedVersion() != null) {
+            } else if (result.committedVersion() != null || (result.status() == 409 && precedesDeletion(entry))) {
                 entry.result = BatchResult.ofProblem(entry.changeRefusal);
             }
         }

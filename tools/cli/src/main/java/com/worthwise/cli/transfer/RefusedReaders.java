@@ -33,7 +33,7 @@ final class RefusedReaders {
 
     /**
      * Removes the stored readers that {@code entries} do not allow. The first attempt only learns the version that the second
-     * names, so an attempt without a response cannot apply after a later line.
+     * names, so an attempt without a response cannot apply after a later line, unless the page is deleted.
      */
     void restrictReaders(List<PendingRecord> entries) throws InterruptedException {
         OutageTimer outage = new OutageTimer(options.retryTimeout());
@@ -70,8 +70,12 @@ final class RefusedReaders {
     private Optional<Restriction> handleResult(Restriction restriction, BatchResult result, boolean mayWait) {
         ImportRecord.OfDocument record = restriction.entry().record;
         if (result.liveVersion() != null) {
-            return Optional.of(
-                    new Restriction(restriction.entry(), restriction.operation().withIfVersion(result.liveVersion())));
+            // No if_version matches a tombstone.
+            WriteOperation sent = restriction.operation();
+            Long ifVersion = result.liveVersion() == 0 ? null : result.liveVersion();
+            return Optional.of(new Restriction(
+                    restriction.entry(),
+                    new WriteOperation(sent.op(), sent.workspaceId(), sent.documentId(), ifVersion, sent.fields())));
         }
         if (result.status() == 429 || (result.status() >= 500 && mayWait)) {
             return Optional.of(restriction);

@@ -3,6 +3,7 @@ package com.worthwise.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -160,10 +161,11 @@ final class ZipSource implements ImportSource {
     }
 
     private static void reportUnreadable(String location, IOException error, ImportReport report) {
-        report.recordFailure(
-                location,
-                "cannot read the zip archive: "
-                        + Objects.requireNonNullElse(error.getCause(), error).getMessage());
+        Throwable cause = Objects.requireNonNullElse(error.getCause(), error);
+        String reason = cause instanceof EOFException
+                ? "it is truncated, or a length in it is damaged"
+                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        report.recordFailure(location, "cannot read the zip archive: " + reason);
     }
 
     private void readPart(

@@ -1,0 +1,15 @@
+# An older record undid the restriction of a newer one
+
+**Found by:** an independent tester of the clients (a model), on real processes.
+
+**How it showed:** Partitions were added while the sink lagged. It restricted the pages of invalid rows from the new partitions, and then applied their older, public edits from the first one. No task failed.
+
+**Cause:** A `restrict` stored no source version, and the sink's [fences](../kafka-sink.md#fences) exclude only the earlier writes that the task has seen.
+
+**Fix:** The row remembers the source version and the readers of its latest restriction, and narrows the readers of each older write by them. An absent page gets a tombstone for that. A fence for every refused record would
+have needed no format, but leaves a restricted page without any reader while its edit waits. A restriction with `if_version` stores nothing: `import` sends that, and so does the sink for a record from before a restore, whose version the source may use again.
+
+**Test:** `SinkTaskTest.olderRecordUndoesNoRestrictionOfAnInvalidOne` and `RestoreApiTest.restrictionNarrowsTheReadersOfAnOlderWrite`.
+
+**Cost:** A field in the row from cluster version 5, so the fences stay for version 4. The first restriction of each refused change that is not public is now a write. An export or a backup omits the field.
+If the source's versions go back below that of an invalid record, that record's readers narrow the page until they have passed it.
