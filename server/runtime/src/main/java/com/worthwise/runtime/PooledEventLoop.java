@@ -2,9 +2,11 @@ package com.worthwise.runtime;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,35 @@ final class PooledEventLoop implements EventLoop {
     private final EventLoop timer;
     private final Consumer<Throwable> failureHandler;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+    /** The timer is shared, and until their deadlines it would keep everything that these tasks refer to reachable. */
+    private final Set<DelayedTask> delayedTasks = new HashSet<>();
+
     private boolean submitted;
     private boolean closed;
     private @Nullable Thread thread;
+
+    private final class DelayedTask implements Runnable, ScheduledTask {
+        private final Runnable task;
+        private @Nullable ScheduledTask timeout;
+
+        DelayedTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (removeDelayedTask(this)) {
+                task.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            if (removeDelayedTask(this) && timeout != null) {
+                timeout.cancel();
+            }
+        }
+    }
 
     /** {@code failureHandler} receives every exception that escapes a task. */
     PooledEventLoop(Executor pool, EventLoop timer, Consumer<Throwable> failureHandler) {
@@ -45,18 +73,14 @@ final class PooledEventLoop implements EventLoop {
 
     @Override
     public ScheduledTask schedule(Duration delay, Runnable task) {
-        AtomicBoolean cancelled = new AtomicBoolean();
-        ScheduledTask timeout = timer.schedule(
-                delay,
-                () -> execute(() -> {
-                    if (!cancelled.get()) {
-                        task.run();
-                    }
-                }));
-        return () -> {
-            cancelled.set(true);
-            timeout.cancel();
-        };
+        DelayedTask delayedTask = new DelayedTask(task);
+        synchronized (this) {
+            if (!closed) {
+                delayedTasks.add(delayedTask);
+                delayedTask.timeout = timer.schedule(delay, () -> execute(delayedTask));
+            }
+        }
+        return delayedTask;
     }
 
     @Override
@@ -68,6 +92,11 @@ final class PooledEventLoop implements EventLoop {
     public synchronized void close() {
         closed = true;
         tasks.clear();
+        List.copyOf(delayedTasks).forEach(DelayedTask::cancel);
+    }
+
+    private synchronized boolean removeDelayedTask(DelayedTask task) {
+        return delayedTasks.remove(task);
     }
 
     private void runTasks() {

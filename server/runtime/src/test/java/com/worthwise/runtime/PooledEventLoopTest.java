@@ -2,6 +2,7 @@ package com.worthwise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,24 @@ class PooledEventLoopTest {
                 .join();
         CompletableFuture.runAsync(() -> executed.add("last"), loop).join();
         assertThat(executed).containsExactly("last");
+    }
+
+    @Test
+    void closedLoopReleasesItsScheduledTasks() {
+        WeakReference<Object> scheduledBeforeClose = scheduleDistantTask();
+        loop.close();
+        WeakReference<Object> scheduledAfterClose = scheduleDistantTask();
+
+        System.gc();
+
+        assertThat(scheduledBeforeClose.get()).isNull();
+        assertThat(scheduledAfterClose.get()).isNull();
+    }
+
+    private WeakReference<Object> scheduleDistantTask() {
+        List<String> state = new ArrayList<>();
+        loop.schedule(Duration.ofDays(7), state::clear);
+        return new WeakReference<>(state);
     }
 
     @Test
