@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /**
  * The optional moves of one role. They cannot oscillate: a move by count needs a difference of two, and no rule may
  * undo an earlier one in the order of domains, disk space, index memory, siblings, replica counts and {@link ExchangeRules}.
+ * A move by count avoids making the data uneven, since an exchange would then follow.
  */
 final class BalanceRules {
     /** The replica sets of one node that a round considers, which bounds its work. */
@@ -106,7 +107,8 @@ final class BalanceRules {
             if (moveToLightestNode(
                     set,
                     source,
-                    target -> target.getSiblingCount(set.load()) <= maxSiblingCount,
+                    target -> target.getSiblingCount(set.load()) <= maxSiblingCount
+                            && !ExchangeRules.unbalancesData(pool, set, source, target),
                     "spreading the shards of a workspace")) {
                 return true;
             }
@@ -131,6 +133,7 @@ final class BalanceRules {
                 (source.chunkCount - lightest.chunkCount) / (source.replicaCount - lightest.replicaCount);
         Comparator<ReplicaSet> order = Comparator.<ReplicaSet, Boolean>comparing(
                         set -> !pool.canMove(set, source, lightest) || !set.keepsSiblingsSpread(source, lightest))
+                .thenComparing(set -> ExchangeRules.unbalancesData(pool, set, source, lightest))
                 .thenComparing(set -> !round.groups.isOutsideGroup(set, source))
                 .thenComparing(set -> !set.load().hasSiblings())
                 .thenComparingLong(set -> Math.abs(set.load().chunkCount() - idealChunkCount));
@@ -175,6 +178,7 @@ final class BalanceRules {
                 NodeLoad target = pool.getLoad(address);
                 if (target.replicaCount <= maxReplicaCount
                         && !overshootsMean(source, target)
+                        && !ExchangeRules.unbalancesData(pool, set, source, target)
                         && pool.canMove(set, source, target)
                         && canSend(set, source)) {
                     round.addMove(set, source, target, "balancing replica counts");

@@ -20,6 +20,7 @@ final class ExchangeRules {
     private static final double DATA_TOLERANCE = 0.18;
     private static final double MIN_DATA_GAIN_SHARE = 0.05;
     private static final long MIN_GAIN_CHUNKS = 10_000;
+    private static final int MAX_COPIED_CHUNKS_PER_GAINED_CHUNK = 8;
 
     /** On nodes with less, uneven data costs nothing. */
     private static final double MIN_BALANCED_CHUNKS = 250_000;
@@ -73,6 +74,11 @@ final class ExchangeRules {
             return Math.max(measure.measureNode(heavy), measure.measureNode(light)) - computePeak(measure);
         }
 
+        boolean repaysItsCopies() {
+            return computeGain(Measure.DATA) * MAX_COPIED_CHUNKS_PER_GAINED_CHUNK
+                    >= Measure.DATA.measureSet(outgoing) + Measure.DATA.measureSet(incoming);
+        }
+
         boolean keepsSiblingsSpread() {
             if (incoming != null
                     && incoming.load().workspaceKey().equals(outgoing.load().workspaceKey())) {
@@ -94,8 +100,21 @@ final class ExchangeRules {
         return pool.listAvailableNodes().stream().anyMatch(createDataOutlierFilter(pool));
     }
 
+    /** Returns true if moving {@code set} would take a node's chunks further outside the tolerance, which exchanges would have to undo. */
+    static boolean unbalancesData(NodePool pool, ReplicaSet set, NodeLoad source, NodeLoad target) {
+        double mean = pool.computeMean(Measure.DATA::measureNode);
+        long movedCount = set.load().chunkCount();
+        return mean >= MIN_BALANCED_CHUNKS
+                && movedCount >= MIN_GAIN_CHUNKS
+                && target.chunkCount + movedCount > source.chunkCount
+                && Math.max(
+                                (double) (target.chunkCount + movedCount) - mean,
+                                mean - (double) (source.chunkCount - movedCount))
+                        > DATA_TOLERANCE * mean;
+    }
+
     void balanceData() {
-        if (isPoolSteady()) {
+        if (isPoolSteady() && !awaitsMoveByCount()) {
             balanceOutliers(
                     Measure.DATA,
                     createDataOutlierFilter(pool),
@@ -178,6 +197,14 @@ final class ExchangeRules {
                 || Math.max((double) peak - mean, mean - (double) minimum) <= DATA_TOLERANCE / 2 * mean;
     }
 
+    /** A node with too few replicas receives one once it is stable, which would outdate an exchange. */
+    private boolean awaitsMoveByCount() {
+        double meanReplicaCount = pool.computeMean(node -> node.replicaCount);
+        return pool.listAvailableNodes().stream()
+                .anyMatch(node ->
+                        node.node.health() != ClusterView.Health.STABLE && node.replicaCount < meanReplicaCount);
+    }
+
     private boolean isPoolSteady() {
         if (round.view.overloaded()
                 || pool.hasDomainOutage()
@@ -250,6 +277,7 @@ final class ExchangeRules {
         }
         return listExchanges(heavy, light, measure).stream()
                 .filter(exchange -> (double) exchange.computeGain(measure) >= minGain
+                        && (measure == Measure.TIME || exchange.repaysItsCopies())
                         && exchange.keepsSiblingsSpread()
                         && keepsTimeEven(exchange))
                 .max(Comparator.comparingInt(this::computeGroupGain)

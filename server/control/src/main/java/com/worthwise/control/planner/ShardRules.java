@@ -118,6 +118,17 @@ final class ShardRules {
             round.addStep(new Step.AbortTransition(stepTarget, transition, "the lost replica has returned"));
             return;
         }
+        if (transition.getTargetsCount() == 1
+                && retired.size() == newReplicas.size()
+                && retired.stream()
+                        .allMatch(replica -> partition.hasState(replica, State.SERVING)
+                                && pool.isRetained(replica.getAddress())
+                                && !pool.isDiskLow(replica.getAddress()))
+                && newReplicas.stream().noneMatch(replica -> partition.hasState(replica, State.READY_FOR_CUT_OVER))
+                && SplitRules.isAwaited(round, shard)) {
+            round.addStep(new Step.AbortTransition(stepTarget, transition, "a split replaces the move"));
+            return;
+        }
         // A cut-over that retires a serving replica must not leave a failed one in its stead.
         boolean retiresServing = retired.stream().anyMatch(replica -> partition.hasState(replica, State.SERVING));
         List<Replica> mustServe = retiresServing ? oldReplicasByKept.getOrDefault(true, List.of()) : List.of();

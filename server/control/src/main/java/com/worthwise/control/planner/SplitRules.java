@@ -64,6 +64,14 @@ final class SplitRules {
         }
     }
 
+    /** Returns true if an operation waits for a split of {@code shard}. */
+    static boolean isAwaited(PlanningRound round, ShardDescriptor shard) {
+        return round.view.pendingSplits().stream()
+                .anyMatch(split -> split.store() == shard.getStore()
+                        && !split.splitKey().isEmpty()
+                        && isDividedBy(shard, split.splitKey()));
+    }
+
     /** Starts the splits that {@code policy} returns, up to one running split for each node of {@code pool}. */
     static void startSplits(
             PlanningRound round, NodePool pool, Function<ReplicaSet, Optional<Step.StartSplit>> policy) {
@@ -151,7 +159,10 @@ final class SplitRules {
         }
     }
 
-    /** A shard of whole workspaces that has grown with the rest of the cluster stays in its placement group. */
+    /**
+     * A shard of whole workspaces that has grown with the rest of the cluster stays in its placement group. One of a workspace that
+     * is spread evenly over all nodes stays too, because any other placement would be followed by exchanges.
+     */
     private static boolean canSplitInPlace(
             PlanningRound round, ShardDescriptor shard, ReplicaLoad load, List<KeyRange> ranges) {
         NodePool pool = round.getPool(shard.getStore());
@@ -159,8 +170,16 @@ final class SplitRules {
                 || round.view.pendingSplits().stream()
                         .anyMatch(split -> split.store() == Role.LOG && isDividedBy(shard, split.splitKey()));
         double maxChunkCount = MAX_IN_PLACE_FILL * pool.computeMean(node -> node.chunkCount);
-        return outgrown
-                && ranges.stream().noneMatch(ReplicaLoad::dividesWorkspace)
+        boolean spreadEvenly = load.hasSiblings()
+                && pool.listAvailableNodes().stream().allMatch(node -> node.getSiblingCount(load) > 0)
+                && !ExchangeRules.hasUnevenData(pool)
+                && shard.getReplicasList().stream()
+                        .map(Replica::getAddress)
+                        .allMatch(address -> pool.isRetained(address)
+                                && pool.getLoad(address).hasIndexMemory(load)
+                                && pool.hasDiskSpace(
+                                        pool.getLoad(address), load.sizeBytes(), NodePool.Priority.OPTIONAL));
+        return (spreadEvenly || (outgrown && ranges.stream().noneMatch(ReplicaLoad::dividesWorkspace)))
                 && shard.getReplicasList().stream()
                         .map(Replica::getAddress)
                         .allMatch(address -> pool.isRetained(address)

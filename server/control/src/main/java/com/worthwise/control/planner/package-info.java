@@ -17,7 +17,8 @@
  *   <li>{@link GroupRules} moves the voters of Raft groups, and removes a lost, draining or stalled learner. With three
  *       or more failure domains, counting those that are down, no addition or removal gives one of them a majority.
  *   <li>A transition cuts over when its new replicas, asked directly, are ready, and never trades a serving replica for
- *       a failed one. A split skips a target whose node lags behind the source's writes too. It is aborted if a target is lost, draining, low on disk space or stalled. A repair, of a Raft
+ *       a failed one. A split skips a target whose node lags behind the source's writes too. It is aborted if a target is lost, draining, low on disk space or stalled, and a move of a healthy replica also if a split
+ *       waits for its shard. A repair, of a Raft
  *       group too, is cancelled when the lost node returns with its data, unless it follows vectors that leave that node.
  *   <li>Shards with lost or draining replicas are repaired. A shard that has lost every replica is rebuilt from the
  *       log.
@@ -79,8 +80,9 @@
  *
  * <h2>Choice of a node</h2>
  *
- * <p>Siblings are the shards of one store that divide a workspace. A repair or a part of a split goes to the node with
- * the fewest siblings. Among those, a part avoids the nodes of the other parts. It also avoids the nodes of its
+ * <p>Siblings are the shards of one store that divide a workspace. If every node has one and the data is even, the parts
+ * of a split stay on their nodes, provided that those have the disk space and the index memory. Otherwise a repair or a
+ * part goes to the node with the fewest siblings. Among those, a part avoids the nodes of the other parts. It also avoids the nodes of its
  * workspace's log partition during an import, or if that is large. The sum of replicas, chunks and busy time, each
  * relative to the role's mean, decides the rest.
  *
@@ -96,12 +98,13 @@
  * <ol>
  *   <li>Separate the failure domains of a shard's replicas, and relieve a full disk.
  *   <li>Relieve a node whose vector indexes exceed its memory for them.
- *   <li>Spread siblings, and then replica counts, from a difference of two.
+ *   <li>Spread siblings, and then replica counts, from a difference of two. No move of a sibling for their spread makes the
+ *       data uneven, and a move by count prefers a replica that does not.
  *   <li>Exchange replicas for busy time, if a node is 20% and half a core above the mean, and the exchange gains as
  *       much.
  *   <li>Exchange replicas for data, if a node's chunks are 18% off the mean, or its bytes 18% and its chunks 9%. The
  *       mean must be at least 250,000 chunks, and the tolerances double while a node is lost. The exchange must gain 5%
- *       of the mean, and 10,000 chunks.
+ *       of the mean, 10,000 chunks and an eighth of what it copies. It waits for a node with few replicas to be stable.
  * </ol>
  *
  * <p>A shard's busy time is that of its least busy replica, so a slow machine starts no move. An exchange for busy time

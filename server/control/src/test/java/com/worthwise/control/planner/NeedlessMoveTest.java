@@ -2,11 +2,14 @@ package com.worthwise.control.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.control.planner.ClusterView.Health;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.message.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +85,27 @@ class NeedlessMoveTest {
         assertThat(harness.listExecuted(Step.MoveShard.class))
                 .flatExtracting(Step.MoveShard::newAddresses)
                 .containsOnly("n16");
+    }
+
+    @Test
+    void requestedSplitDoesNotWaitForAMoveForBalance() {
+        harness.addNodes(1, _ -> "");
+        Step.MoveShard move = harness.runRound().stream()
+                .flatMap(step -> step instanceof Step.MoveShard started ? Stream.of(started) : Stream.empty())
+                .findFirst()
+                .orElseThrow();
+
+        harness.requestSplit(
+                move.shard().getStore(), KeyRanges.computeMiddleKey(move.shard().getRange(), ByteString.EMPTY));
+
+        assertThat(harness.runRound())
+                .filteredOn(step -> step.stepTarget().equals(move.stepTarget()))
+                .singleElement()
+                .isInstanceOf(Step.AbortTransition.class);
+        harness.runUntilQuiet();
+        assertThat(harness.listExecuted(Step.SplitShard.class))
+                .extracting(Step::stepTarget)
+                .contains(move.stepTarget());
     }
 
     @Test

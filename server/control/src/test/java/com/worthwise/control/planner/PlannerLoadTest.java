@@ -2,8 +2,13 @@ package com.worthwise.control.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.ShardTables;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.protocol.message.ShardDescriptor;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +66,56 @@ class PlannerLoadTest {
                 .as("at most one copy of each stored vector")
                 .isLessThan(120_000_000);
         assertDataWithin20Percent(simulation, Role.VECTOR);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 14})
+    void requestedSplitsOfAnEvenlySpreadWorkspaceMoveNoData(int nodeCount) {
+        LoadSimulation simulation = new LoadSimulation(nodeCount);
+        simulation.workload.large.editsPerSecond = 2000;
+        long movedCount = 0;
+        for (int quarter = 0; quarter < 3; quarter++) {
+            simulation.workload.large.importChunksPerSecond = 100_000;
+            List<Step> copies = simulation.runSeconds(150);
+            simulation.workload.large.importChunksPerSecond = 0;
+            for (Role store : ShardTables.STORE_ROLES) {
+                requestSplit(
+                        simulation,
+                        simulation.listLargeShards(store).stream()
+                                .max(Comparator.comparingLong(
+                                        shard -> simulation.workload.countChunks(shard.getRange())))
+                                .orElseThrow());
+            }
+            copies.addAll(simulation.runSeconds(400));
+            movedCount += countMovedChunks(simulation, copies);
+        }
+        printSummary("requested splits movedChunks=" + movedCount, simulation);
+
+        assertThat(movedCount).isZero();
+        assertDataWithin20Percent(simulation, Role.VECTOR);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.8e6, 1e6, 1.2e6})
+    void unevenSplitBesideASlowNodeIsFollowedByFewMoves(double largeChunkCount) {
+        LoadSimulation simulation = new LoadSimulation(9);
+        simulation.workload.large.importChunksPerSecond = largeChunkCount / 200;
+        simulation.workload.small.importChunksPerSecond = 22e6 / 200;
+        List<Step> copies = simulation.runSeconds(200);
+        simulation.workload.large.importChunksPerSecond = 0;
+        simulation.workload.small.importChunksPerSecond = 0;
+        startReferenceTraffic(simulation, 9000);
+        copies.addAll(simulation.runSeconds(60));
+        ShardDescriptor source = simulation.listLargeShards(Role.VECTOR).getFirst();
+        requestSplit(simulation, source);
+        simulation.harness.setHealth(source.getReplicas(0).getAddress(), ClusterView.Health.SLOW);
+        copies.addAll(simulation.runSeconds(200));
+        simulation.harness.setHealth(source.getReplicas(0).getAddress(), ClusterView.Health.STABLE);
+
+        copies.addAll(simulation.runSeconds(1200));
+
+        printSummary("uneven split movedChunks=" + countMovedChunks(simulation, copies), simulation);
+        assertThat(countMovedChunks(simulation, copies)).isLessThan(1_500_000);
     }
 
     @Test
@@ -171,6 +226,23 @@ class PlannerLoadTest {
         simulation.runSeconds(600);
         assertThat(simulation.runSeconds(100)).isEmpty();
         PlannerHarness.ROLES.forEach(role -> assertDataWithin20Percent(simulation, role));
+    }
+
+    /** Divides the large workspace's part of {@code shard} in the middle. */
+    private static void requestSplit(LoadSimulation simulation, ShardDescriptor shard) {
+        KeyRange range = KeyRanges.intersectRanges(shard.getRange(), WorkloadModel.LARGE_RANGE);
+        Step.StartSplit split = new Step.StartSplit(
+                StepTarget.ofGroup(0), shard.getStore(), range, ByteString.EMPTY, 2, 0, "requested");
+        simulation.harness.requestSplit(
+                shard.getStore(), simulation.workload.findSplitKeys(split).getFirst());
+    }
+
+    private static long countMovedChunks(LoadSimulation simulation, List<Step> copies) {
+        return copies.stream()
+                .mapToLong(step -> step instanceof Step.MoveShard move
+                        ? simulation.workload.countChunks(move.shard().getRange())
+                        : 0)
+                .sum();
     }
 
     private static List<Step> loadReferenceCorpus(LoadSimulation simulation, double chunkCount, int seconds) {
