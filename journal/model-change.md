@@ -56,6 +56,6 @@ It changed 2.0 million chunks in 209 s, through a split, two kills and a pause. 
 
 ## What remains
 
-- A large workspace has two indexes until its switch. The new one can evict the residual plane of a serving one, or a serving index of less than half its size. Nothing checks that memory at the start.
+- A large workspace has two indexes until its switch. The new one can evict the residual plane of a serving one, but [no longer its lists](bugs/reembedding-evicts-a-serving-index.md). Nothing checks that memory at the start.
 - `verify` does not read backfill shards before their switch.
 - A change that the old replicas had embedded in the last second before a switch can be missing briefly afterwards. The response's freshness says so.

@@ -70,4 +70,3 @@ Independent testers (models) left these without a script.
 - Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
 - Recall above 100,000 chunks was 0.923 after [an overload](where-the-time-goes.md), from few samples. Two of 430 hybrid queries on real text had a recall below 0.5.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.
-- On nine machines, the source of a vector shard's split (2.6 million chunks, a heap of 512 MiB) allocated 1.5 GB/s and promoted 40% of it, with 69 full collections in 5 minutes. No profile covers it. `RowExporter` bounds a response, but opens new cursors for each, and their buffers were not measured.

@@ -7,4 +7,4 @@
 - **Fix.** Up to the version that it has skipped, the replica sets `omit_superseded`, and the log then reads its rows.
 - **Test.** `ErasureSimulationTest.storeThatRegainsSpaceWritesNoPageThatWasErasedMeanwhile`.
 - **Cost.** One more field in the node protocol, and reads from the log's disk after a lack of space.
-- **Limit.** That version is not stored, so a store that also restarts within those seconds can still get the text. The next periodic pass erases it.
+- **After a restart.** At first that version was only in memory, so a store that also restarted within those seconds got the text. From cluster version 5, the erasure writes it to the checkpoint. The test has that case too.

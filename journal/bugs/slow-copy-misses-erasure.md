@@ -24,6 +24,15 @@
 
 **Tests.** `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline`, three cases of `NodeEraserTest` and two of `TransitionTest`.
 
+**On real processes.** Three nodes had a delay of 120 s, and a copy that was throttled to last about 3 minutes. Pages were deleted 6 s after it began, and all files were searched every 12 s. One run each:
+
+| Last sight of the deleted text, in s after the delete | Before | After |
+|---|---|---|
+| Copy of files | 135 | Under 75 |
+| Copy of rows | 159 | 75 |
+
+Both copies ended. Since they took longer than the delay, the target was still reported as overdue later: for 22 s with files, whose age it does not know yet, and for 75 s with rows.
+
 **Cost.** The rows of the three stores have format 4, from cluster version 5. Each erasure of a replica ends with one more small flush. A cut-over in the last eighth of the
 delay waits for one rewrite, and a copy that spans the deadline is made twice.
 

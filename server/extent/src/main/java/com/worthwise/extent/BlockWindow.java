@@ -2,7 +2,10 @@ package com.worthwise.extent;
 
 import com.worthwise.extent.file.Checksums;
 
-/** Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. */
+/**
+ * Reads one segment past the cache, and reads ahead for ascending offsets. For one thread. The window grows with the bytes that it
+ * has provided, because a copy opens a cursor on every segment for each response, and reads little of most.
+ */
 public final class BlockWindow {
     private static final int MIN_READ_AHEAD_BYTES = 16 << 10;
     private static final int MAX_READ_AHEAD_BYTES = 448 << 10;
@@ -11,6 +14,7 @@ public final class BlockWindow {
     private byte[] window = {};
     private long windowOffset;
     private int windowBytes;
+    private long providedBytes;
 
     public BlockWindow(Segment segment) {
         this.segment = segment;
@@ -38,10 +42,12 @@ public final class BlockWindow {
         for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
             long position = offset + copiedBytes;
             if (position < windowOffset || position >= windowOffset + windowBytes) {
-                int readAheadBytes = Math.clamp(
-                        Math.max(4 * window.length, sizeBytes - copiedBytes),
-                        MIN_READ_AHEAD_BYTES,
-                        MAX_READ_AHEAD_BYTES);
+                int readAheadBytes =
+                        Math.clamp(Long.highestOneBit(providedBytes), MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
+                if (copiedBytes == 0 && sizeBytes >= readAheadBytes) {
+                    segment.readBytes(offset, target, sizeBytes);
+                    return target;
+                }
                 window = readAheadBytes > window.length ? new byte[readAheadBytes] : window;
                 windowBytes = (int) Math.min(readAheadBytes, segment.getSizeBytes() - position);
                 segment.readBytes(position, window, windowBytes);
@@ -51,6 +57,7 @@ public final class BlockWindow {
             int count = Math.min(sizeBytes - copiedBytes, windowBytes - start);
             System.arraycopy(window, start, target, copiedBytes, count);
             copiedBytes += count;
+            providedBytes += count;
         }
         return target;
     }

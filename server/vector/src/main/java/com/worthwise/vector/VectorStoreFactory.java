@@ -153,6 +153,7 @@ public final class VectorStoreFactory implements StoreFactory {
                 environment.getMemoryPlan().getBytes(HeapBudget.VECTOR_BUFFERS),
                 settings.get(VectorSettings.CACHE_THRESHOLD),
                 metrics);
+        extents.cache.setMinCapacity(cache::getSectionBytes);
         governor.addListener(extents::evictExcessSections);
         openStores = new OpenStores(settings.get(VectorSettings.MAX_RESIDENT_CHUNKS));
         pullBatcher = new PullBatcher(environment, settings.get(VectorSettings.OWNER_TIMEOUT));

@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.SearchVectorsRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.testkit.workload.TextGenerator;
 import com.worthwise.vector.rows.VectorTables;
 import java.nio.ByteBuffer;
@@ -221,6 +222,22 @@ class IndexPersistenceTest {
 
         assertThat(listCheckpointFiles(2)).isEmpty();
         assertThat(replica.countRows(VectorTables.MODEL)).isEqualTo(MODEL_ROW_COUNT);
+    }
+
+    @Test
+    void erasureDoesNotWaitForACheckpointThatTheDiskCannotHold() {
+        cluster.log.deleteDocument("w", "page0");
+        cluster.assertConverged();
+        TestReplica replica = cluster.getReplica(2);
+        SimulatedDisk disk = cluster.simulation.getDisk(replica.node.getAddress());
+        disk.setTotalBytes(disk.getUsedBytes() + sumCheckpointBytes(2) / 2);
+
+        CompletableFuture<?> erasure = replica.startErasure();
+        // The timeout of the wait is 3,125 ms.
+        cluster.runFor(2000);
+
+        assertThat(erasure).isCompleted();
+        assertThat(listCheckpointFiles(2)).isEmpty();
     }
 
     @Test

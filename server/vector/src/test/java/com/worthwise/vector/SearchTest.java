@@ -273,11 +273,12 @@ class SearchTest {
         assertThat(replica.getMeter("searches.read_vectors")).isEqualTo(readCount);
     }
 
-    @Test
-    void largeWorkspacesDoNotEvictEachOthersFullCodes() {
-        // The indexes take 13 or 15.5 MB, depending on the seed. Two thirds of the full codes or more are read from the
-        // disk.
-        TestReplica replica = searchTwoLargeWorkspaces("30MiB", 1500, 220);
+    /** Until a merge, a document whose vectors reached a later segment than its header takes more memory. */
+    @ParameterizedTest
+    @CsvSource({"27MiB,true,1", "27MiB,true,4", "30MiB,false,4"})
+    void largeWorkspacesDoNotEvictEachOthersFullCodes(String storageMemory, boolean merged, long seed) {
+        // Two thirds of the full codes or more are read from the disk.
+        TestReplica replica = searchTwoLargeWorkspaces(seed, storageMemory, merged, 1500, 220);
 
         assertThat(replica.getMeter("searches.cached_vectors")).isGreaterThan(2 * 64_000);
         assertThat(replica.getMeter("cache.evictions")).isLessThan(20);
@@ -287,7 +288,7 @@ class SearchTest {
 
     @Test
     void largeWorkspacesDoNotEvictEachOthersResidualPlanes() {
-        TestReplica replica = searchTwoLargeWorkspaces("24MiB", 1000, 150);
+        TestReplica replica = searchTwoLargeWorkspaces(4, "24MiB", false, 1000, 150);
 
         assertThat(replica.getMeter("index.plane_loads")).isBetween(1.0, 4.0);
         for (String workspaceId : List.of("v", "w")) {
@@ -301,12 +302,16 @@ class SearchTest {
     }
 
     /** Requires that no index is ever evicted, and nothing at all in the second half of the rounds. */
-    private TestReplica searchTwoLargeWorkspaces(String storageMemory, int candidateCount, int roundCount) {
-        cluster = new VectorCluster(4, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, storageMemory));
+    private TestReplica searchTwoLargeWorkspaces(
+            long seed, String storageMemory, boolean merged, int candidateCount, int roundCount) {
+        cluster = new VectorCluster(seed, Settings.DEFAULTS.with(RuntimeSettings.STORAGE_MEMORY, storageMemory));
         List<String> workspaceIds = List.of("v", "w");
         workspaceIds.forEach(workspaceId -> cluster.importDocuments(workspaceId, 8000, 8));
         workspaceIds.forEach(this::loadIndex);
         TestReplica replica = cluster.getReplica(2);
+        if (merged) {
+            cluster.simulation.waitForResult(replica.database.eraseObsoleteData());
+        }
         double initialEvictionCount = 0;
         for (int round = 0; round < roundCount; round++) {
             if (round == roundCount / 2) {

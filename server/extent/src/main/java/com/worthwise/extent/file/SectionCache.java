@@ -101,6 +101,7 @@ public final class SectionCache {
     }
 
     private final LongSupplier capacityBytes;
+    private volatile LongSupplier minCapacityBytes = () -> 0;
     private final List<AtomicLong> directoryBytesByStore = new CopyOnWriteArrayList<>();
     private final ExtentMetrics metrics;
     private final SearchRates rates;
@@ -123,13 +124,19 @@ public final class SectionCache {
 
     /** {@code capacityBytes} is off the heap, includes the directories, and may change. */
     public SectionCache(LongSupplier capacityBytes, ExtentMetrics metrics) {
-        this.capacityBytes = () -> Math.max(0, capacityBytes.getAsLong() - countDirectoryBytes());
+        this.capacityBytes =
+                () -> Math.max(minCapacityBytes.getAsLong(), capacityBytes.getAsLong() - countDirectoryBytes());
         this.metrics = metrics;
         rates = new SearchRates(Math.clamp(capacityBytes.getAsLong() / CACHE_BYTES_PER_RATE_COUNTER, 1 << 10, 1 << 21));
         // A simulated node that is killed closes nothing.
         Collection<Map<Key, CachedSection>> remainingFiles = sectionsByFile.values();
         CLEANER.register(
                 this, () -> remainingFiles.forEach(sections -> sections.values().forEach(CachedSection::unpin)));
+    }
+
+    /** Keeps the directories from taking {@code reservedBytes} of the capacity. */
+    public void setMinCapacity(LongSupplier reservedBytes) {
+        minCapacityBytes = reservedBytes;
     }
 
     /** Reduces the capacity by the directories of one store. */

@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,6 +16,17 @@ class SectionCacheTest {
 
     private final Object fileToken = new Object();
     private final ExtentMetrics metrics = new ExtentMetrics(new SimpleMeterRegistry(), "");
+
+    @Test
+    void directoriesDoNotTakeTheReservedSections() {
+        SectionCache cache = new SectionCache(() -> 2L * SECTION_BYTES, metrics);
+        cache.addDirectoryBytes(new AtomicLong(2L * SECTION_BYTES));
+        assertThat(cache.isAdmissible(SECTION_BYTES, SECTION_BYTES, 0)).isFalse();
+
+        cache.setMinCapacity(() -> 2L * SECTION_BYTES);
+
+        assertThat(cache.isAdmissible(SECTION_BYTES, SECTION_BYTES, 0)).isTrue();
+    }
 
     /** Priorities differ by at least 1, which exceeds the cache's margins. */
     @ParameterizedTest

@@ -127,6 +127,7 @@ public final class FeedFollower implements FeedFetch.Listener {
         batchBytes = StoreSettings.getBatchBytes(settings);
         lastInSyncMillis = context.getNowMillis();
         lastResponseMillis = lastInSyncMillis;
+        skippedThroughVersion = database.getCheckpoint().getSkippedThroughVersion();
     }
 
     /** Starts the next fetch. Call it once from outside. */
@@ -167,6 +168,17 @@ public final class FeedFollower implements FeedFetch.Listener {
                 && lookAheadVersion >= version
                 && replacedWorkspaceKeys.isEmpty()
                 && checkLackOfSpace();
+    }
+
+    /** Writes the version through which changes were skipped, so that a restart after an erasure still omits the superseded ones. */
+    public void saveSkippedVersion() {
+        long version = Math.max(skippedThroughVersion, lookAheadVersion);
+        ReplicaCheckpoint checkpoint = database.getCheckpoint();
+        if (version > checkpoint.getAppliedVersion()) {
+            database.updateCheckpoint(
+                    checkpoint.toBuilder().setSkippedThroughVersion(version).build());
+            database.writeCheckpoint();
+        }
     }
 
     public long getAppliedChangeCount() {

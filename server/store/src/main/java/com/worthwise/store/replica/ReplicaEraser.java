@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaEraser implements ErasureTarget {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaEraser.class);
-    private static final int ERASURE_TIME_CLUSTER_VERSION = 5;
+    private static final int CHECKPOINT_FIELDS_CLUSTER_VERSION = 5;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
     /** What remains of a retired replica's grace period. Its successors need one round trip for the last vectors. */
@@ -175,9 +175,13 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     private void recordErasure(long startWallClockMillis) {
-        if (environment.getDisk().getClusterVersion().isActive(ERASURE_TIME_CLUSTER_VERSION)) {
+        if (canRecordErasures()) {
             replica.saveErasureTime(startWallClockMillis);
         }
+    }
+
+    private boolean canRecordErasures() {
+        return environment.getDisk().getClusterVersion().isActive(CHECKPOINT_FIELDS_CLUSTER_VERSION);
     }
 
     boolean isWaitingForFeed() {
@@ -215,6 +219,9 @@ final class ReplicaEraser implements ErasureTarget {
         }
         if (!replica.hasSpaceForFlush()) {
             throw createSpaceRefusal("not enough free disk space to flush the replica");
+        }
+        if (canRecordErasures()) {
+            replica.saveSkippedVersion();
         }
         return store.eraseRemovedContent().thenApply(_ -> true);
     }

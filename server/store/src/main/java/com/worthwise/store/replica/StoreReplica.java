@@ -600,6 +600,14 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
                 || (follower != null && follower.hasSkippedOnlyAdditions(version));
     }
 
+    /** See {@link FeedFollower#saveSkippedVersion}. Call it on the loop. */
+    void saveSkippedVersion() {
+        FeedFollower follower = feed;
+        if (follower != null) {
+            follower.saveSkippedVersion();
+        }
+    }
+
     /** Records that the files hold nothing that was removed before {@code wallClockMillis}. Call it on the loop. */
     void saveErasureTime(long wallClockMillis) {
         database.updateCheckpoint(database.getCheckpoint().toBuilder()

@@ -48,7 +48,7 @@ final class CachedWorkspace {
     private final CheckpointWriter checkpointWriter;
     private final ByteString workspaceKey;
     private final Consumer<CachedWorkspace> dropListener;
-    private final IndexCache.Reservation reservation = new IndexCache.Reservation(this::refuseIndex);
+    private final IndexCache.Reservation reservation;
 
     /** Null until there is a codebook. */
     private volatile @Nullable WorkspaceIndex index;
@@ -88,10 +88,19 @@ final class CachedWorkspace {
         this.context = context;
         this.cache = context.cache();
         this.replica = replica;
+        reservation = new IndexCache.Reservation(
+                this::refuseIndex, () -> replica.getShard().getBackfill());
         persistence = new IndexPersistence(context, replica, codebooks, workspaceKey, this::getChangeCount);
         this.checkpointFiles = checkpointFiles;
         checkpointWriter = new CheckpointWriter(
-                context, replica, checkpointFiles, workspaceKey, persistence, this::getChangeCount, this::continueWork);
+                context,
+                replica,
+                checkpointFiles,
+                workspaceKey,
+                persistence,
+                this::getChangeCount,
+                this::continueWork,
+                () -> renewal.complete(null));
         this.workspaceKey = workspaceKey;
         this.dropListener = dropListener;
     }
@@ -180,7 +189,7 @@ final class CachedWorkspace {
 
     /**
      * Returns a future that completes, on any thread, when the stored codebook and checkpoint derive from no vector that has been removed
-     * so far, or when the index is dropped.
+     * so far, or when the index is dropped or its checkpoint cannot be written.
      */
     CompletableFuture<?> renewStoredIndex() {
         persistence.requireRenewal(changeCount);

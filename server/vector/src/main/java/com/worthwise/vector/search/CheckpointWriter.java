@@ -43,6 +43,7 @@ final class CheckpointWriter {
     private final IndexPersistence persistence;
     private final LongSupplier changeCounter;
     private final Runnable readinessListener;
+    private final Runnable failureListener;
     private final AtomicInteger passNumber = new AtomicInteger();
 
     /** True during a pass and the pause after it. */
@@ -52,7 +53,7 @@ final class CheckpointWriter {
 
     private long savedChangeCount = IndexPersistence.UNKNOWN_CHANGE_COUNT;
 
-    /** {@code readinessListener} runs when a pass has completed, and when another one may start. */
+    /** {@code readinessListener} runs when a pass has completed, and when another one may start. {@code failureListener} runs when one cannot write. */
     CheckpointWriter(
             SearchContext context,
             ReplicaHandle replica,
@@ -60,7 +61,9 @@ final class CheckpointWriter {
             ByteString workspaceKey,
             IndexPersistence persistence,
             LongSupplier changeCounter,
-            Runnable readinessListener) {
+            Runnable readinessListener,
+            Runnable failureListener) {
+        this.failureListener = failureListener;
         this.persistence = persistence;
         this.changeCounter = changeCounter;
         this.context = context;
@@ -138,6 +141,7 @@ final class CheckpointWriter {
         if (sizeBytes < 0) {
             unsavedCount += pass.savedCount;
             finishPass(pass.number, RETRY_DELAY);
+            failureListener.run();
         } else if (partIndex < pass.listParts().size()) {
             replica.getLoop()
                     .schedule(

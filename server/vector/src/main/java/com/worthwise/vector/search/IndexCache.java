@@ -6,11 +6,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * The memory budget of all workspace indexes of a node. Thread-safe. A reservation evicts those of lower priorities. An essential
- * one also evicts other essential ones of under half its size, so that evictions cannot form a cycle.
+ * one also evicts other essential ones of under half its size, so that evictions cannot form a cycle. The index of a
+ * reembedding evicts no essential one, and yields to any that serves.
  */
 public final class IndexCache implements MemoryGovernor.Indexes {
     /** An amount of memory on and outside the heap. */
@@ -39,11 +41,17 @@ public final class IndexCache implements MemoryGovernor.Indexes {
     /** One use of memory. {@code evictionAction} runs under the cache's lock. */
     static final class Reservation {
         private final Runnable evictionAction;
+        private final BooleanSupplier isBackfill;
         private Size size = Size.ZERO;
         private long sectionBytes;
 
         Reservation(Runnable evictionAction) {
+            this(evictionAction, () -> false);
+        }
+
+        Reservation(Runnable evictionAction, BooleanSupplier isBackfill) {
             this.evictionAction = evictionAction;
+            this.isBackfill = isBackfill;
         }
     }
 
@@ -109,7 +117,7 @@ public final class IndexCache implements MemoryGovernor.Indexes {
     synchronized boolean reserveMemory(Reservation reservation, Priority priority, Size size) {
         long maxNativeBytes = isGranted(reservation) ? Long.MAX_VALUE : admittedBytes.getAsLong();
         releaseMemory(reservation);
-        if (!canReserve(priority, size, maxNativeBytes)) {
+        if (!canReserve(priority, reservation.isBackfill.getAsBoolean(), size, maxNativeBytes)) {
             return false;
         }
         while (!isWithinCapacity(used.addSize(size, 1), priority, maxNativeBytes)) {
@@ -136,6 +144,11 @@ public final class IndexCache implements MemoryGovernor.Indexes {
         long reservedBytes = sectionBytes;
         long growthBytes = Math.min(reservedBytes / 2, capacity.nativeBytes - used.nativeBytes);
         return reservedBytes + Math.max(0, Math.max(getSpareCodeBytes(), growthBytes) - withheldBytes);
+    }
+
+    /** Returns the memory that is reserved for the document sections of the indexed workspaces. */
+    public long getSectionBytes() {
+        return sectionBytes;
     }
 
     /** Marks {@code sizeBytes} of a granted {@code reservation} as memory for document sections, until it changes. */
@@ -170,18 +183,20 @@ public final class IndexCache implements MemoryGovernor.Indexes {
         return reservation.size.getTotalBytes() > 0;
     }
 
-    boolean canReserve(Priority priority, Size size) {
-        return canReserve(priority, size, admittedBytes.getAsLong());
+    boolean canReserve(Priority priority, boolean backfill, Size size) {
+        return canReserve(priority, backfill, size, admittedBytes.getAsLong());
     }
 
-    private synchronized boolean canReserve(Priority priority, Size size, long maxNativeBytes) {
+    private synchronized boolean canReserve(Priority priority, boolean backfill, Size size, long maxNativeBytes) {
         Size required = size;
         boolean essential = priority == Priority.ESSENTIAL;
         for (Reservation other : planes) {
             required = essential ? required : required.addSize(other.size, 1);
         }
         for (Reservation other : essentials) {
-            if (!essential || 2 * other.size.getTotalBytes() >= size.getTotalBytes()) {
+            if (!essential
+                    || backfill
+                    || (!other.isBackfill.getAsBoolean() && 2 * other.size.getTotalBytes() >= size.getTotalBytes())) {
                 required = required.addSize(other.size, 1);
             }
         }
@@ -192,7 +207,8 @@ public final class IndexCache implements MemoryGovernor.Indexes {
         Reservation victim = evictable.isEmpty()
                 ? Collections.min(
                         planes.isEmpty() ? essentials : planes,
-                        Comparator.comparingLong(other -> other.size.getTotalBytes()))
+                        Comparator.<Reservation, Boolean>comparing(other -> !other.isBackfill.getAsBoolean())
+                                .thenComparingLong(other -> other.size.getTotalBytes()))
                 : evictable.getFirst();
         releaseMemory(victim);
         victim.evictionAction.run();

@@ -435,7 +435,11 @@ public final class ReplicaIndexes {
         replica.getLoop().schedule(REFUSAL_CHECK_INTERVAL, () -> {
             if (handover.isReleased(workspaceKey)
                     || (checkCount < MAX_REFUSAL_CHECK_COUNT
-                            && !context.cache().canReserve(IndexCache.Priority.ESSENTIAL, size))) {
+                            && !context.cache()
+                                    .canReserve(
+                                            IndexCache.Priority.ESSENTIAL,
+                                            replica.getShard().getBackfill(),
+                                            size))) {
                 scheduleReload(workspaceKey, size, checkCount + 1);
             } else {
                 refusals.remove(workspaceKey);

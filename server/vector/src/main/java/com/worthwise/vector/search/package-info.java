@@ -24,6 +24,8 @@
  *   <li>The lists of smaller workspaces take 190 bytes, the most recently searched first.
  * </ol>
  *
+ * <p>The index of a reembedding can displace planes and small indexes, but no large index that serves.
+ *
  * <p>{@link ResidualPlaneLoader} requests a further plane every 16 searches, and
  * {@code worthwise_vector_index_plane_loads} counts its passes. With enough memory the cache of extents also holds the
  * records, and a search reads nothing from disk.
@@ -49,7 +51,7 @@
  *   <li>The target of a copy as rows fetches the codebook and the assignments from its source, and cuts over when the
  *       index is loaded. It reads every vector and computes its residual first.
  *   <li>An erasure trains another codebook for a workspace that has changed. It deletes the stored one with its checkpoint once
- *       both are replaced, or after a 32nd of {@code erasure.max_delay}. A codebook from another node keeps that node's deadline.
+ *       both are replaced, the disk refuses the new checkpoint, or after a 32nd of {@code erasure.max_delay}. A codebook from another node keeps that node's deadline.
  *   <li>The first large index that a node loads gets an {@link IndexWarmUp}.
  *   <li>If an index operation fails unexpectedly, an error is logged, searches of that workspace scan the extents, and
  *       the index is built again after about 6 s.

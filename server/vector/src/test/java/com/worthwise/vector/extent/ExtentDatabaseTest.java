@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import com.worthwise.extent.file.SectionCache;
 import com.worthwise.extent.file.SegmentFile;
 import com.worthwise.protocol.Keys;
@@ -22,6 +23,7 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.storage.engine.LocalDisk;
 import com.worthwise.vector.rows.VectorRows;
 import com.worthwise.vector.rows.VectorTables;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -90,6 +92,35 @@ class ExtentDatabaseTest {
             }
         }
         assertThat(crashCount).isGreaterThan(3);
+    }
+
+    /** Each response of a copy opens a cursor on every segment. */
+    @Test
+    void shortScanAllocatesLittleForEachSegment() {
+        startReplica(0, 1 << 20);
+        for (int index = 0; index < 6000; index++) {
+            replica.putDocument(createKey("w", index), "*", IntStream.range(8 * index, 8 * index + 8));
+            replica.storeVectors(createKey("w", index));
+        }
+        List<ByteString> keys = List.copyOf(replica.documents.keySet());
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long allocatedBytes = 0;
+        // The first scan loads the classes.
+        for (int startIndex : new int[] {1000, 3000}) {
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            try (DatabaseReader.Cursor cursor = replica.database.openCursor(
+                    VectorTables.VECTORS,
+                    keys.get(startIndex).toByteArray(),
+                    keys.get(startIndex + 200).toByteArray())) {
+                int rowCount = 0;
+                while (cursor.advance()) {
+                    rowCount++;
+                }
+                assertThat(rowCount).isEqualTo(1600);
+            }
+            allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+        }
+        assertThat(allocatedBytes).isLessThan(3 << 20);
     }
 
     @Test

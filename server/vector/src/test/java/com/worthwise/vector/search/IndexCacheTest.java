@@ -35,6 +35,20 @@ class IndexCacheTest {
     }
 
     @Test
+    void indexOfAReembeddingEvictsNoServingIndexAndYieldsToOne() {
+        IndexCache.Reservation backfill = new IndexCache.Reservation(() -> evictedNames.add("backfill"), () -> true);
+        assertThat(reserveMemory("serving", true, 1, 25)).isTrue();
+        assertThat(cache.reserveMemory(backfill, IndexCache.Priority.ESSENTIAL, new IndexCache.Size(1, 80)))
+                .isFalse();
+        assertThat(cache.reserveMemory(backfill, IndexCache.Priority.ESSENTIAL, new IndexCache.Size(1, 70)))
+                .isTrue();
+
+        assertThat(reserveMemory("moved", true, 1, 60)).isTrue();
+
+        assertThat(evictedNames).containsExactly("backfill");
+    }
+
+    @Test
     void planeEvictsSmallIndexesAndYieldsToTheListsOfAnyLargeOne() {
         assertThat(reserveMemory("large", true, 1, 50)).isTrue();
         assertThat(reserveMemory("above the evictable limit", false, 1, 31)).isFalse();

@@ -115,8 +115,9 @@ class ErasureSimulationTest {
         assertThat(nodeNames).noneMatch(this::holdsSecret);
     }
 
-    @Test
-    void storeThatRegainsSpaceWritesNoPageThatWasErasedMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeThatRegainsSpaceWritesNoPageThatWasErasedMeanwhile(boolean restarting) {
         api = new SimulatedApi(1, Map.of("store.batch_size", "4KiB", "placement.min_free_disk", "0"));
         api.workspace.putText("first", "harmless");
         api.waitUntilSettled();
@@ -142,6 +143,10 @@ class ErasureSimulationTest {
             deliver.accept(message.payload());
         });
         disk.setTotalBytes(Long.MAX_VALUE);
+        if (restarting) {
+            api.cluster.killNode("text-1");
+            api.cluster.startNode("text-1");
+        }
         api.simulation.runFor(Duration.ofSeconds(10));
 
         // The simulated row store keeps no obsolete values, so the disk would not show a text that was written and
