@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Ties every message and stored format to a cluster version. A line of a version's file is a subject, a colon and its facts. */
 class ClusterVersionTest {
-    private static final Path DIRECTORY = Path.of("src/test/resources/upgrade");
+    static final Path DIRECTORY = Path.of("src/test/resources/upgrade");
     private static final String FORMAT_PREFIX = "format ";
 
     @Test
@@ -77,7 +77,7 @@ class ClusterVersionTest {
         return subjects;
     }
 
-    private static Map<String, Set<String>> parseLines(List<String> lines) {
+    static Map<String, Set<String>> parseLines(List<String> lines) {
         Map<String, Set<String>> factsBySubject = new TreeMap<>();
         for (String line : lines) {
             String[] parts = line.split(":", 2);
@@ -88,7 +88,7 @@ class ClusterVersionTest {
         return factsBySubject;
     }
 
-    private static String formatFileName(int clusterVersion) {
+    static String formatFileName(int clusterVersion) {
         return "cluster-version-" + clusterVersion + ".txt";
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -172,6 +173,61 @@ class UpgradeTest {
         }
     }
 
+    /** The upgraded cluster continues the release's chains, before and after the finalization, and a take-over then loads them. */
+    @Test
+    void restoresAndContinuesTheBackupOfARelease(@TempDir Path directory, @TempDir Path bucketDirectory)
+            throws Exception {
+        JsonNode expected = extractFixture("0.2.0-backup", directory);
+        // Closing a cluster deletes its directory.
+        String url = "file://" + Files.move(directory.resolve("backup"), bucketDirectory.resolve("backup"));
+        try (TemporaryCluster drill = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"));
+                FakeEmbedderControl embedder = new FakeEmbedderControl(
+                        drill.getCluster().readClusterFile().embedder())) {
+            embedder.setDocumentRate(0);
+            CommandResult.runOnCluster(drill.getCluster(), "restore", "--from", url)
+                    .requireOutput();
+            ApiClient api = ApiClient.connectToGateway(drill.getCluster().readClusterFile(), 0);
+            for (Document document : readDocuments(api, expected)) {
+                checkDocument(api, document);
+                checkChunksAreHits(api, document, true);
+                checkChunksAreKeywordHits(api, document);
+            }
+            checkWorkspacesAndKeys(api, expected);
+        }
+
+        List<Document> editedDocuments;
+        try (TemporaryCluster upgraded = TemporaryCluster.openCluster(directory, Duration.ofMinutes(10))) {
+            LocalCluster cluster = upgraded.getCluster();
+            cluster.updateSettings(Map.of("backup.url", url));
+            cluster.startCluster();
+            ApiClient api = ApiClient.connectToGateway(cluster.readClusterFile(), 0);
+            for (List<String> command : List.of(List.of("upgrade", "finalize"), List.of("backup", "verify"))) {
+                readDocuments(api, expected).forEach(document -> editDocument(api, document));
+                CommandResult.runOnCluster(cluster, "backup", "flush").requireOutput();
+                CommandResult.runOnCluster(cluster, command.toArray(String[]::new))
+                        .requireOutput();
+            }
+            editedDocuments = readDocuments(api, expected);
+        }
+
+        try (TemporaryCluster successor =
+                TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1").withSetting("backup.url", url))) {
+            CommandResult.runOnCluster(successor.getCluster(), "restore", "--from", url, "--take-over")
+                    .requireOutput();
+            ApiClient api = ApiClient.connectToGateway(successor.getCluster().readClusterFile(), 0);
+            for (Document edited : editedDocuments) {
+                Document restored = Document.readDocument(api, edited.expected);
+                assertThat(restored.getState()).isEqualTo(edited.getState());
+                assertThat(restored.actual.body().path("version"))
+                        .isEqualTo(edited.actual.body().path("version"));
+                checkChunksAreHits(api, restored, false);
+                checkStaleWriteIsRefused(api, restored);
+            }
+            checkWorkspacesAndKeys(api, expected);
+            verifyStores(api);
+        }
+    }
+
     /** Returns the expected content. */
     private static JsonNode extractFixture(String fixtureName, Path directory) throws Exception {
         String archive = FIXTURE_DIRECTORY.resolve(fixtureName + ".tar.xz").toString();
@@ -294,6 +350,14 @@ class UpgradeTest {
     }
 
     private static void checkClusterState(ApiClient api, JsonNode expected) {
+        checkWorkspacesAndKeys(api, expected);
+        assertThat(api.sendRequest("GET", "/v1/admin/cluster?workspace_id=split")
+                        .requireSuccess()
+                        .required("shards"))
+                .hasSize(expected.required("split_shard_count").asInt());
+    }
+
+    private static void checkWorkspacesAndKeys(ApiClient api, JsonNode expected) {
         expected.required("deleted_versions").forEachEntry((workspaceId, version) -> {
             String uri = "/v1/workspaces/" + workspaceId;
             assertThat(api.sendRequest("GET", uri)
@@ -312,10 +376,6 @@ class UpgradeTest {
         api.withAuthorization("Bearer " + expected.required("revoked_key").asText())
                 .sendRequest("GET", "/v1/workspaces/notes")
                 .requireStatus(401);
-        assertThat(api.sendRequest("GET", "/v1/admin/cluster?workspace_id=split")
-                        .requireSuccess()
-                        .required("shards"))
-                .hasSize(expected.required("split_shard_count").asInt());
     }
 
     /** An edit of a long page is a delta on the base text that the release stored. */

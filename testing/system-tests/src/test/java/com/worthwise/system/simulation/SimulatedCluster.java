@@ -101,9 +101,19 @@ public final class SimulatedCluster implements TestCluster {
             Map<String, String> overrides,
             int zoneCount,
             SimulatedObjectStore objectStore) {
+        this(new Simulation(seed), topology, overrides, zoneCount, objectStore);
+    }
+
+    /** The network of {@code simulation} can already have an interceptor. */
+    public SimulatedCluster(
+            Simulation simulation,
+            String topology,
+            Map<String, String> overrides,
+            int zoneCount,
+            SimulatedObjectStore objectStore) {
         this.objectStore = objectStore;
         this.zoneCount = zoneCount;
-        simulation = new Simulation(seed);
+        this.simulation = simulation;
         for (String part : topology.split(",", -1)) {
             String[] roleAndCount = part.split("=", -1);
             for (int count = Integer.parseInt(roleAndCount[1]); count > 0; count--) {
