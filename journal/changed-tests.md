@@ -464,3 +464,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `DebeziumFormatsTest.notANumberDoesNotBecomeZero` | It reads with the [example's converter](bugs/sink-attribute-types.md), requires the exact value for three numbers and two types, and passes | Second reader: pending |
 | `SinkTaskTest.replayDoesNotCrossAReopening` | It also replays a restricted record, and requires that this leaves no tombstone and narrows no later put | Second reader: pending |
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same; second reader: pending |
+| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md), which `RestoreGuardsSimulationTest` checks. Second reader: pending |
+| `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: its own workload, seeds and assertions are unchanged. Second reader: pending |

@@ -45,6 +45,9 @@ public interface ReplicaHandle {
 
     long getAppliedVersion();
 
+    /** Returns the newest epoch of its partition that the replica has learned. */
+    long getPartitionEpoch();
+
     Freshness getFreshness();
 
     /** Returns the shard that lists this replica: a current one, a target of a transition, or the last known one. */

@@ -78,6 +78,11 @@ final class FakeReplicaHandle implements ReplicaHandle {
     }
 
     @Override
+    public long getPartitionEpoch() {
+        return 1;
+    }
+
+    @Override
     public long getAppliedVersion() {
         return freshness.getVersion();
     }

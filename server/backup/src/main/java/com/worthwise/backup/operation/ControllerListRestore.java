@@ -32,18 +32,28 @@ record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManife
      * @param hasPointLists true to leave the limits that are equal in both points, which this cluster can have changed
      */
     CompletableFuture<String> restoreLists(boolean hasPointLists) {
-        return restoreLimits(hasPointLists).thenCompose(_ -> restoreApiKeys(hasPointLists));
+        List<String> problems = new ArrayList<>();
+        return restoreLimits(hasPointLists, problems)
+                .thenCompose(_ -> restoreApiKeys(hasPointLists))
+                .thenApply(keyWarning -> problems.isEmpty()
+                        ? keyWarning
+                        : keyWarning + ". NO WORKSPACE LIMIT WAS RESTORED: " + problems.getFirst()
+                                + ". Set them again");
     }
 
     /**
      * The newest manifest is read again, because the former cluster can have revoked a key during the load. If its list is
-     * damaged, any key can be revoked. The documents are then restored without keys, unless the cluster has those already.
+     * damaged, any key can be revoked. The documents are then restored without keys, unless the cluster has those already. So they are if
+     * the list of {@code source} is damaged, which all restore points can share.
      */
     private CompletableFuture<String> restoreApiKeys(boolean hasPointLists) {
         Map<String, ApiKey> keysById = new TreeMap<>();
         List<String> problems = new ArrayList<>();
-        return bucket.readObject(source.getApiKeys(), ApiKeyList.parser())
-                .thenAccept(keys -> keys.getApiKeysList().forEach(key -> keysById.put(key.getKeyId(), key)))
+        return ReadJobs.recordRejection(
+                        bucket.readObject(source.getApiKeys(), ApiKeyList.parser())
+                                .thenAccept(keys ->
+                                        keys.getApiKeysList().forEach(key -> keysById.put(key.getKeyId(), key))),
+                        problems::add)
                 .thenCompose(_ -> RestorePoints.requireNewest(bucket))
                 .thenCompose(manifest -> ReadJobs.recordRejection(
                         bucket.readObject(manifest.getApiKeys(), ApiKeyList.parser())
@@ -66,13 +76,16 @@ record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManife
                 })
                 .thenApply(_ -> problems.isEmpty()
                         ? ""
-                        : ". NO API KEY WAS RESTORED, because later revocations are unknown: " + problems.getFirst()
-                                + ". Create new keys");
+                        : ". NO API KEY WAS RESTORED, because the keys or their later revocations are unknown: "
+                                + problems.getFirst() + ". Create new keys");
     }
 
-    private CompletableFuture<Boolean> restoreLimits(boolean hasPointLists) {
-        return readLimits(point)
-                .thenCompose(earlier -> readLimits(source).thenCompose(later -> {
+    private CompletableFuture<Boolean> restoreLimits(boolean hasPointLists, List<String> problems) {
+        return readLimits(point, problems)
+                .thenCompose(earlier -> readLimits(source, problems).thenCompose(later -> {
+                    if (!problems.isEmpty()) {
+                        return CompletableFuture.completedFuture(true);
+                    }
                     Map<String, WorkspaceLimits> changes = new TreeMap<>();
                     earlier.forEach(limits -> changes.put(
                             limits.getWorkspaceId(),
@@ -91,10 +104,14 @@ record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManife
                 }));
     }
 
-    private CompletableFuture<List<WorkspaceLimits>> readLimits(BackupManifest manifest) {
+    private CompletableFuture<List<WorkspaceLimits>> readLimits(BackupManifest manifest, List<String> problems) {
+        List<WorkspaceLimits> limits = new ArrayList<>();
         return manifest.hasWorkspaceLimits()
-                ? bucket.readObject(manifest.getWorkspaceLimits(), WorkspaceLimitsList.parser())
-                        .thenApply(WorkspaceLimitsList::getLimitsList)
-                : CompletableFuture.completedFuture(List.of());
+                ? ReadJobs.recordRejection(
+                                bucket.readObject(manifest.getWorkspaceLimits(), WorkspaceLimitsList.parser())
+                                        .thenAccept(list -> limits.addAll(list.getLimitsList())),
+                                problems::add)
+                        .thenApply(_ -> limits)
+                : CompletableFuture.completedFuture(limits);
     }
 }

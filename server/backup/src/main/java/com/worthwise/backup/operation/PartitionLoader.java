@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The steps that fill the partitions of {@code range} from the restore point {@code point}. Each can be repeated. */
 record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest point, KeyRange range) {
@@ -31,10 +32,15 @@ record PartitionLoader(RestoreCluster cluster, Bucket bucket, BackupManifest poi
 
     /** Reads every object that a load needs, and fails with the names of those that are missing or damaged. */
     CompletableFuture<?> checkObjects(boolean skipsVectors) {
-        BackupManifest.Builder needed = point.toBuilder().clearPartitions().addAllPartitions(listChains());
+        // The documents are restored without the controller's lists if those are damaged.
         return new BackupVerification(cluster, bucket)
                 .verifyObjects(
-                        Chains.listRoots((skipsVectors ? needed.clearVectors() : needed).build()),
+                        Stream.concat(
+                                        listChains().stream(),
+                                        skipsVectors ? Stream.empty() : point.getVectorsList().stream())
+                                .flatMap(chain -> chain.getObjectsList().stream())
+                                .distinct()
+                                .toList(),
                         cluster.startPhase("checking the objects", 0, 0.03));
     }
 

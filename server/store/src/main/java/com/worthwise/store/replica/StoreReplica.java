@@ -195,7 +195,8 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return openStore == null ? getDatabase() : openStore.getFiles(getDatabase());
     }
 
-    long getPartitionEpoch() {
+    @Override
+    public long getPartitionEpoch() {
         return tracker.getPartitionEpoch();
     }
 

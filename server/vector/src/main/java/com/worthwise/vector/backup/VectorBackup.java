@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.backup.BackupJournal;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.BackupJob;
@@ -167,10 +168,14 @@ public final class VectorBackup implements BackupReplica {
                         && previous.getModelIdentity().equals(modelIdentity))) {
             return Optional.empty();
         }
-        long afterVersion = previous == null ? 0 : previous.getVersion();
+        // A forced recovery can bring back a document's earlier version, whose vectors the chain never got.
+        long recoveryCount = PartitionEpochs.getRecoveryCount(replica.getPartitionEpoch());
+        long afterVersion =
+                previous == null || previous.getRecoveryCount() != recoveryCount ? 0 : previous.getVersion();
         // The version is read first, so that every vector up to it is in the journal that ends here.
         ObjectChain.Builder chain = ObjectChain.newBuilder()
                 .setRange(replica.getRange())
+                .setRecoveryCount(recoveryCount)
                 .setModelIdentity(modelIdentity)
                 .setEmbedder(replica.getShard().getEmbedder())
                 .setVersion(Math.max(afterVersion, readEmbeddedVersion()));

@@ -4,10 +4,13 @@ import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.simulator.SimulatedObjectStore;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -106,6 +109,50 @@ class BackupOwnershipSimulationTest {
 
         assertThat(target.waitForOperation(operationId, _ -> true).orElseThrow().state())
                 .isEqualTo("succeeded");
+    }
+
+    @Test
+    void flushHasTheVectorsOfAVersionThatAForcedRecoveryBringsBack() {
+        BackupCluster source = new BackupCluster(
+                1,
+                "log=3,text=1,metadata=1,vector=1,gateway=1",
+                bucket,
+                "backup.url",
+                URL,
+                "log.initial_partition_count",
+                "1");
+        source.operator.configureEmbedder(Map.of("max_inputs_per_second", 0));
+        source.putDocument("notes", "page", Map.of("text", "earlier"));
+        source.cluster.waitFor(Duration.ofSeconds(2));
+        source.isolateNodes(List.of("log-1"));
+        source.putDocument("notes", "page", Map.of("text", "later"));
+        source.cluster.waitFor(Duration.ofSeconds(5));
+        source.operator.configureEmbedder(Collections.singletonMap("max_inputs_per_second", null));
+        source.cluster.waitFor(Duration.ofSeconds(30));
+        source.requireOutcome("succeeded", "backup/flushes", Map.of());
+        List<String> lostNames = List.of("log-2", "log-3");
+        lostNames.forEach(source.cluster::destroyNode);
+        source.cluster.healPartitions();
+        source.cluster.waitFor(Duration.ofSeconds(15));
+        lostNames.forEach(name -> source.cluster.callNode(
+                "log-1",
+                ControlMethods.RECOVER_LOST_NODE,
+                RecoverLostNodeRequest.newBuilder()
+                        .setNode(name)
+                        .setAcceptDataLoss(true)
+                        .build()));
+        // The increments that follow cannot use the journal.
+        bucket.setFaults(SimulatedObjectStore.Faults.FULL);
+        source.cluster.waitFor(Duration.ofSeconds(30));
+        source.restartNode("vector-1");
+        bucket.setFaults(SimulatedObjectStore.Faults.NONE);
+        source.flushBackup();
+
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RESTORE);
+        target.verifyStores();
+        assertThat(target.readText("notes", "page")).isEqualTo("earlier");
+        assertThat(target.countEmbeddedChunks()).isZero();
     }
 
     @Test

@@ -20,6 +20,8 @@ import com.worthwise.testkit.history.ApiConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +93,10 @@ class BackupSimulationTest {
         names.forEach(name -> intactObjects.put(
                 name,
                 bucket.getObjects().put(name, bucket.getObjects().get(name).concat(ByteString.copyFromUtf8("x")))));
+        // The smallest object is the empty list of keys, without which a restore continues.
+        String keyListName = Collections.min(
+                names, Comparator.comparing(name -> intactObjects.get(name).size()));
+        bucket.getObjects().put(keyListName, intactObjects.remove(keyListName));
         while (!intactObjects.isEmpty()) {
             String detail = target.requireOutcome("failed", "restores", RESTORE);
             String named = intactObjects.keySet().stream()

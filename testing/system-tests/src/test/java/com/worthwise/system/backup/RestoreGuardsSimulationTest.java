@@ -244,6 +244,27 @@ class RestoreGuardsSimulationTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresTheDocumentsWithoutAMissingListOfTheController(boolean lacksKeys) {
+        BackupCluster source = startSource();
+        source.requireSuccess("POST", "/v1/admin/keys", Map.of("name", "listed-key", "scopes", List.of("read")));
+        source.requireSuccess("PUT", "/v1/admin/workspaces/listed-limit/limits", Map.of("max_chunks", 1));
+        source.flushBackup();
+        assertThat(bucket.getObjects()
+                        .values()
+                        .removeIf(object -> object.toStringUtf8().contains(lacksKeys ? "listed-key" : "listed-limit")))
+                .isTrue();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+
+        assertThat(target.restoreBackup(TAKE_OVER))
+                .contains(lacksKeys ? "NO API KEY WAS RESTORED" : "NO WORKSPACE LIMIT WAS RESTORED", "is missing");
+
+        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
+        assertThat(target.requireSuccess("GET", "/v1/admin/keys", null).required("keys"))
+                .hasSize(lacksKeys ? 0 : 1);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"reading the manifest", "checking the objects"})
     void resumedTakeOverDoesNotStopALaterOwner(String phase) {
         RestoreRequest takeOver = RestoreRequest.ofCluster(URL, startSource().flushBackup(), true);

@@ -88,6 +88,7 @@ public final class MajorityLoss {
         assertThat(declareNodesLost(cluster.listNodes("log").getFirst(), lostNames)
                         .getLossyGroupIdsList())
                 .contains(Long.parseLong(partition.shardId()));
+        cluster.updateSeeds();
         lostNames.forEach(_ -> cluster.addNode("log"));
         cluster.waitFor(Duration.ofSeconds(20));
     }

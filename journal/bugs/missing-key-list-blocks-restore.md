@@ -1,0 +1,13 @@
+# One missing list of keys blocked every restore
+
+**Found by** an independent tester of the operator's tools (a model), on real processes.
+
+**How it showed.** Every object with documents was intact, but each restore point of a destroyed cluster failed, with every option.
+
+**Cause.** A list of keys or of limits is written once and shared by all restore points until it changes. [An earlier fix](damaged-key-list-strands-take-over.md) tolerated only the damage of a later list of keys.
+
+**Fix.** The documents are restored without the damaged list, and the result says so. `backup verify` still names it.
+
+**Test.** `RestoreGuardsSimulationTest.restoresTheDocumentsWithoutAMissingListOfTheController`.
+
+**Cost.** Such a restore needs new keys or limits.
