@@ -6,10 +6,8 @@ been shown are in the [README](../README.md#known-issues).
 ## Log and controller
 
 - After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
-- After `recover --partition`, two former voters that return without a restart keep a leader until their check for removal, about 3 s later. A gateway with their old location may write there.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
-- `WalDamageTest.keepsTheEntriesOfASegmentWhoseHeaderIsDamaged` fails with seed 16, one of 60. The group waits and names entry 2 as damaged on both disks. The 200 zeroed bytes probably reach that entry.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
 

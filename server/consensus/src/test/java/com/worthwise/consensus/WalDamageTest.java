@@ -30,6 +30,12 @@ final class WalDamageTest {
         cluster.moveLeadership(OTHER_GROUP, A);
         cluster.awaitConvergence(GROUP);
         // Convergence covers commands only, and C must also have the entries that start the leader's term.
+        cluster.waitUntil(
+                "C has the leader's entries",
+                () -> cluster.getGroup(C)
+                        .getStatus()
+                        .lastPosition()
+                        .equals(cluster.getGroup(A).getStatus().lastPosition()));
         cluster.runFor(100);
         cluster.getNode(C).kill();
         NAMES.forEach(name -> assertThat(cluster.awaitStatus(cluster.proposeNamed(GROUP, A, name, 100)))

@@ -95,7 +95,7 @@ class BackupSimulationTest {
                 bucket.getObjects().put(name, bucket.getObjects().get(name).concat(ByteString.copyFromUtf8("x")))));
         // The smallest object is the empty list of keys, without which a restore continues.
         String keyListName = Collections.min(
-                names, Comparator.comparing(name -> intactObjects.get(name).size()));
+                names, Comparator.comparingInt(name -> intactObjects.get(name).size()));
         bucket.getObjects().put(keyListName, intactObjects.remove(keyListName));
         while (!intactObjects.isEmpty()) {
             String detail = target.requireOutcome("failed", "restores", RESTORE);
