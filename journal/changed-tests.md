@@ -467,3 +467,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md), which `RestoreGuardsSimulationTest` checks. Second reader: pending |
 | `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: its own workload, seeds and assertions are unchanged. Second reader: pending |
 | `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Second reader: pending |
+| `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict; second reader: pending |
+| `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter; second reader: pending |

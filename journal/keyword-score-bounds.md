@@ -41,3 +41,16 @@ One node with the fake embedder, against `exact`. There are eight families of qu
 | First used after the fix: that of Rust, Erlang, Racket, Qt and GHC, and WordNet | 469,440 | 1 for every query | 0.973 |
 
 Two of the 430 hybrid queries of the second corpus had a recall below 0.5 at `top_k` 10. That was not traced; their vectors are still approximate.
+
+### After the guided vector search
+
+The same method at `2d9effa4`, with one run for each row. In `keyword`, every family had a mean of 1.000. No query in either mode had a recall below 0.5.
+
+| Corpus | Chunks | Lowest mean of a family in `hybrid` |
+|---|---|---|
+| The tester's | 808,963 | 0.985 |
+| The second one, with 850 queries | 469,440 | 0.985 |
+| First used now: the documentation of Django, SciPy, pandas, LibreOffice, Boost, Git and Debian, FOLDOC, and Go's source, with 910 queries | 247,438 | 0.987 |
+| The same, in two vector shards and two text shards | 247,438 | 0.971 |
+
+The two former queries below 0.5 were not kept, so they remain untraced.

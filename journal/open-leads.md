@@ -13,19 +13,14 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Stores, search and embedder
 
-- The cause of the known issue in the recall cases of `RealEmbedderTest` is unconfirmed. The model truncates, so the cluster embeds long chunks
-  in parts, which the reference ignores. That is the probable cause; a reference that divides chunks too would confirm it.
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
-- If a restarting embedder answers 404, a [trial](bugs/refused-probe-stops-embedding.md) may send it the page that crashed it. Three of four paired runs had one more crash.
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
-- Repeated outages with status 500 may count as crashes of a harmless workspace, if the first failed chunk is replaced or embedded by another node.
+- Repeated outages with status 500 may count as crashes of a harmless workspace, if another node embeds the first failed chunk.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable. By reading, that is the
   [intended wait](bugs/io-errors-delete-last-text-copy.md), and the node logs its cause.
 - `WriteStallLimits.setLimits` writes an OPTIONS file on a nearly full disk. By reading, that happens only before a flush or just after opening, which write files too.
 - Under faults, a history check of `e4d6857` noted `lag_ms` over 5 s too high 33 times and 1,305 chunks that were embedded again. Nobody has compared
   those with the documented exceptions.
-- After an embedder's length limit was lowered, the [wait of 30 minutes](bugs/lasting-overload-divides-chunks.md) sent 403,000 failing calls for 300 pages, and short edits of that workspace lagged by 45 s or more. That was one run.
-- With eight refused pages and refused probes, one run of three had embedded only 6 of 30 other pages after 600 s.
 
 ## Clients and gateway
 
@@ -45,7 +40,6 @@ been shown are in the [README](../README.md#known-issues).
 
 - The first keyword search after a restart of all nodes was once `partial` without hits, at a load average of 120. Four further restarts were complete.
 - A page of 4 MiB of CJK text took 18 s to become searchable on an overloaded machine. Its analysis runs on the text replica's loop.
-- A phrase that is only `½` gets 400.
 - `lag_ms` was once 15 s during a blocked fsync.
 - Under overload, missed heartbeats mark nodes `down` and move leaders: 25 times in one run, and 24 with `bf7e083`.
 - `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
@@ -63,8 +57,6 @@ Independent testers (models) left these without a script.
 - A backward clock step about as long as an earlier outage may shift `restore --at`.
 - `GET /v1/workspaces` showed the partial counts of a workspace that was being restored. `backup verify` skips `witness/`.
 - `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
-- An embedder that answers 429 with `Retry-After: 2` during one workspace's flood failed 15% of the others' searches, in one run.
 - The TypeScript client drops `NaN` and `Infinity` attributes, and a fractional `timeout_ms` gives 503 after 29 s. Python's records turn `-0` into `0`.
 - Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
-- Recall above 100,000 chunks was 0.923 after [an overload](where-the-time-goes.md), from few samples. Two of 430 hybrid queries on real text had a recall below 0.5.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.

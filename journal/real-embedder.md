@@ -14,6 +14,18 @@ size; its recall on millions of real vectors has not been measured.
 
 The tokenizer's library queries the cloud metadata address and sends telemetry by default. `MiniLmModel` turns both off before loading it.
 
+## Upgrades, checks and a change of model
+
+Three real nodes held 850 chunks of the Linux documentation. The models were all-MiniLM-L6-v2, which truncates at 128 tokens, and e5-small-v2 with its prefixes and a limit of 256. Both have 384 dimensions, and their server gave both the same name.
+A preloaded library advanced the nodes' clocks by an hour for each hourly check. There was one run from each release, to `2d9effa4`, and nothing failed.
+
+| Step | From 0.2.0, rolling | From `bf7e083`, with all nodes stopped |
+|---|---|---|
+| Upgrade | No mismatch | Started with the wrong model, which was detected. The right one then served |
+| Eight hourly checks with each model | No mismatch | No mismatch |
+| The other model, with each of the two | 503 and no stored vector. Behind a cache of the reference text, the hourly check found it | The same |
+| `reembed`, through three splits, two kills, a restart, and a kill and a restart of all nodes | 1,164 complete searches had every chunk of their page, and `verify` was clean | 875 had, and `verify` was clean |
+
 ## The current run
 
 `RealEmbedderTest` runs the quantized all-MiniLM-L6-v2 (384 dimensions) behind a server that requires a key, with three nodes. The
@@ -30,8 +42,8 @@ cat testing/real-embedder-tests/target/surefire-reports/*-output.txt
 
 | Search | Page is in the first 10 hits |
 |---|---|
-| Worthwise with the model | 23 of 30, and first for 11 |
-| Float32 brute force with the model | 23 of 30 |
+| Worthwise with the model, which embeds long chunks in parts | 29 of 30, and first for 11 |
+| Float32 brute force with the model, on truncated chunks | 23 of 30 |
 | Brute force with the fake embedder | 13 of 30 |
 
 **Recall** against float32 brute force, for those questions and 270 random excerpts of 12 words. Every score was within 0.01 of the

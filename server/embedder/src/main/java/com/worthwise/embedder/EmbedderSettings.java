@@ -72,8 +72,8 @@ public final class EmbedderSettings {
 
     public static final Setting<Duration> QUERY_CHECK_INTERVAL = Setting.ofDuration(
             "embedder.query_check_interval",
-            "250ms",
-            "Time after a passed check of the model for which a gateway embeds queries without another. 0s: check every request.");
+            "0s",
+            "Time after a passed check of the model for which a gateway embeds queries without another, and can miss a change.");
     public static final Setting<Duration> IDLE_CHECK_INTERVAL = Setting.ofDuration(
             "embedder.idle_check_interval",
             "30s",

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -162,6 +163,27 @@ class DegradedEmbedderTest {
         cluster.runFor(120_000);
 
         assertThat(countLateEdits(60)).isLessThan(10);
+    }
+
+    /** A proxy that has no route to a restarting server answers 404. */
+    @ParameterizedTest
+    @EnumSource(names = {"RETRYABLE", "CONFIGURATION"})
+    void chunkThatCrashesTheServerIsRejectedWhateverTheStatusOfItsRestart(Kind kind) {
+        List<Long> crashTimes = new ArrayList<>();
+        cluster.embedder.faults = inputs -> {
+            long nowMillis = cluster.log.getTimeMillis();
+            if (!crashTimes.isEmpty() && nowMillis < crashTimes.getLast() + 3000) {
+                return new EmbeddingException(kind, "restarting");
+            }
+            return hasFailingInput(inputs) && crashTimes.add(nowMillis)
+                    ? new EmbeddingException(Kind.RETRYABLE, "502")
+                    : null;
+        };
+        putFailingPage(1);
+        countLateEdits(60);
+
+        assertThat(crashTimes).hasSizeLessThanOrEqualTo(5);
+        assertThat(cluster.readFreshness(2, "w").getRejectedChunkCount()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -411,6 +433,62 @@ class DegradedEmbedderTest {
             cluster.runFor(15_000);
 
             assertThat(cluster.readFreshness(1, "w").getVersion()).isEqualTo(cluster.log.history.size());
+        }
+    }
+
+    @Test
+    void repeatedOutagesWithStatus500DelayNoPageThatIsEditedDuringThem() {
+        for (int outageIndex = 0; outageIndex < 4; outageIndex++) {
+            cluster.embedder.faults = _ -> new EmbeddingException(Kind.INPUT, "failed", null, 500);
+            for (int edit = 0; edit < 12; edit++) {
+                cluster.log.putDocument("w", "page", "text " + outageIndex + " " + edit);
+                cluster.runFor(2000);
+            }
+            cluster.embedder.faults = _ -> null;
+            cluster.runFor(15_000);
+
+            assertThat(cluster.readFreshness(1, "w").getVersion())
+                    .as("outageIndex=%d", outageIndex)
+                    .isEqualTo(cluster.log.history.size());
+        }
+    }
+
+    @Test
+    void loweredLengthLimitForManyPagesDelaysNoShortEdit() {
+        embedLongTextAndFailAboveLength(400);
+        for (int index = 0; index < 300; index++) {
+            cluster.log.putDocument("w", "long" + index, index + " word".repeat(150));
+        }
+        // The first edit would wait for its turn behind those pages.
+        cluster.runFor(10_000);
+        for (int index = 0; index < 40; index++) {
+            cluster.log.putDocument("w", "short" + index, "edit " + index);
+            cluster.runFor(5000);
+            assertThat(cluster.embedder.embeddedTexts).contains("edit " + index);
+        }
+
+        assertThat(cluster.listHashes(1, "w")).hasSize(341);
+        assertThat(cluster.embedder.calls).hasSizeLessThan(20_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INPUT", "CONFIGURATION"})
+    void eightRefusedPagesWhoseExcerptsAreRefusedStopNoOtherPage(Kind kind) {
+        for (int seed = 1; seed <= 5; seed++) {
+            VectorCluster seeded = new VectorCluster(seed, Settings.DEFAULTS);
+            EmbeddingException refusal = new EmbeddingException(kind, "refused");
+            seeded.embedder.faults = _ -> refusal;
+            for (int index = 0; index < 8; index++) {
+                seeded.log.putDocument("w", "refused" + index, "failing " + index);
+            }
+            seeded.importDocuments("w", 30, 1);
+            seeded.runFor((seed - 1) * 30_000L);
+
+            seeded.embedder.faults =
+                    inputs -> seeded.embedder.isExcerpt(inputs) || hasFailingInput(inputs) ? refusal : null;
+            seeded.runFor(120_000);
+
+            assertThat(seeded.listHashes(1, "w")).as("seed=%d", seed).hasSize(30);
         }
     }
 

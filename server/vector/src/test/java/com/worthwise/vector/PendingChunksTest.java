@@ -47,7 +47,6 @@ class PendingChunksTest {
 
     @Test
     void discardsResultThatArrivesAfterItsChunkWasReplaced() {
-        cluster = new VectorCluster(1, Settings.DEFAULTS.with(VectorSettings.COALESCING_INTERVAL, "0s"));
         cluster.embedder.stallCalls();
         cluster.log.putDocument("w", "page", "old text");
         cluster.runFor(100);

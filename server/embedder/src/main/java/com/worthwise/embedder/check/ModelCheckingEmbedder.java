@@ -41,7 +41,10 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     private enum ReferenceMode {
         /** In the request of the caller's texts. */
         COMBINED,
-        /** In a request of its own, after the caller's has succeeded. A failed combined request leads here. */
+        /**
+         * In a request of its own. A failed combined request leads here. If the server has accepted a combined one before, that
+         * request only shows whether it now refuses the text.
+         */
         SEPARATE,
         /** By the timer only, because it failed after the caller's texts succeeded. Stored chunks replace it. */
         REFUSED
@@ -167,7 +170,11 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         }
         boolean checkDue =
                 embedsDocuments || getNowMillis() >= uncheckedUntilMillis || getNowMillis() < probationEndMillis;
-        return checkDue && hasRecord && mode == ReferenceMode.COMBINED && texts.size() < client.getMaxBatchInputs()
+        boolean combinable = checkDue && hasRecord && texts.size() < client.getMaxBatchInputs();
+        if (combinable && mode == ReferenceMode.SEPARATE && combinedRequestAccepted) {
+            return retryReference(texts, traceHeaders);
+        }
+        return combinable && mode == ReferenceMode.COMBINED
                 ? embedWithReference(texts, traceHeaders)
                 : embedThenCheck(texts, traceHeaders, checkDue);
     }
@@ -209,14 +216,46 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
                         mode = ReferenceMode.SEPARATE;
                     }
                     // The caller would blame its only text for a failure that the reference text may have caused.
-                    return texts.size() == 1
-                                    && failure instanceof EmbeddingException exception
-                                    && exception.getKind().dependsOnInput()
-                                    && exception.getRetryDelay() == null
-                            ? embedThenCheck(texts, traceHeaders, true)
+                    return texts.size() == 1 && dependsOnInput(failure)
+                            ? embedThenConfirm(texts, traceHeaders)
                             : CompletableFuture.<List<float[]>>failedFuture(failure);
                 })
                 .thenCompose(Function.identity());
+    }
+
+    /** Sends the reference text alone, and if that succeeds, a combined request. Concurrent calls do not repeat the test. */
+    private CompletableFuture<List<float[]>> retryReference(List<ByteString> texts, Map<String, String> traceHeaders) {
+        mode = ReferenceMode.COMBINED;
+        // A single attempt, because the caller's texts wait for it.
+        return client.embedInputs(List.of(), List.of(REFERENCE_TEXT))
+                .handle((response, failure) -> {
+                    if (failure != null) {
+                        return embedThenConfirm(texts, traceHeaders);
+                    }
+                    acceptReference(response);
+                    return embedWithReference(texts, traceHeaders);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    /** A separate check can have reached another server, so its vectors count only if the server refuses a combined request. */
+    private CompletableFuture<List<float[]>> embedThenConfirm(
+            List<ByteString> texts, Map<String, String> traceHeaders) {
+        return embedThenCheck(texts, traceHeaders, true)
+                .thenCompose(vectors ->
+                        !combinedRequestAccepted || requiresCombinedRequest() || mode == ReferenceMode.REFUSED
+                                ? CompletableFuture.completedFuture(vectors)
+                                : sendCombinedRequest(texts, traceHeaders)
+                                        .exceptionallyCompose(
+                                                failure -> dependsOnInput(failure) && !requiresCombinedRequest()
+                                                        ? CompletableFuture.completedFuture(releaseVectors(vectors))
+                                                        : CompletableFuture.failedFuture(failure)));
+    }
+
+    private static boolean dependsOnInput(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof EmbeddingException exception
+                && exception.getKind().dependsOnInput()
+                && exception.getRetryDelay() == null;
     }
 
     private CompletableFuture<List<float[]>> embedThenCheck(

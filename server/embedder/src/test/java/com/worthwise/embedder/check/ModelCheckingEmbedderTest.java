@@ -9,6 +9,7 @@ import com.worthwise.embedder.ChunkDivision;
 import com.worthwise.embedder.EmbedderSettings;
 import com.worthwise.embedder.fake.FakeEmbedding;
 import com.worthwise.protocol.message.ModelRecord;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ModelCheckingEmbedderTest {
     private static final String TEXT = "quarterly budget";
@@ -59,6 +61,58 @@ class ModelCheckingEmbedderTest {
         assertThat(server.findFailureKind(embedder, TEXT)).isNotNull();
     }
 
+    /** The server fails {@code failureCount} requests in a row. The wrong model then answers every request that has the text. */
+    @ParameterizedTest
+    @CsvSource({"429,1", "429,2", "503,1", "503,7", "500,1", "500,2", "500,7"})
+    void failureBeforeTheFirstResponseOfAnotherModelReleasesNoVector(int status, int failureCount) {
+        ModelCheckingEmbedder embedder = recordModel();
+        server.embedText(embedder, TEXT);
+        server.requests.clear();
+        server.refusalStatus = status;
+        server.refusal = _ -> server.requests.size() <= failureCount;
+        routeTextToAnotherModel();
+
+        for (int index = 0; index <= failureCount; index++) {
+            assertThat(server.findFailureKind(embedder, TEXT)).isNotNull();
+        }
+        assertThat(embedder.findMismatch()).isNotNull();
+    }
+
+    @Test
+    void callDuringAnOutageSendsAtMostTwoRequests() {
+        ModelCheckingEmbedder embedder = recordModel();
+        server.embedText(embedder, TEXT);
+        server.throttledShare = 1;
+
+        for (int index = 0; index < 4; index++) {
+            server.requests.clear();
+            assertThat(server.findFailureKind(embedder, TEXT)).isNotNull();
+            assertThat(server.requests).hasSizeLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void embedsAfterTheServerHasBegunToRefuseSeveralInputs() {
+        ModelCheckingEmbedder embedder = recordModel();
+        server.embedText(embedder, TEXT);
+        server.refusal = _ -> server.requests.getLast().size() > 1;
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A separate check can reach another server", withExceptions = KnownFailure.class)
+    void serverWithOneInputPerRequestReleasesNoVectorOfAnotherModel() {
+        server.settings = server.settings.with(EmbedderSettings.MAX_BATCH_INPUTS, "1");
+        ModelCheckingEmbedder embedder = recordModel();
+        routeTextToAnotherModel();
+
+        KnownFailure.runAssertion(
+                () -> assertThat(server.findFailureKind(embedder, TEXT)).isNotNull());
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3})
     void returnsNoWrongVectorFromALoadBalancerWithBothModels(double throttledShare) {
@@ -90,7 +144,18 @@ class ModelCheckingEmbedderTest {
     }
 
     @Test
+    void refusesTheFirstQueryVectorOfAnotherModelUnderTheSameName() {
+        recordModel();
+        ModelCheckingEmbedder queries = server.startNode(ModelCheckingEmbedder::forQueries);
+        server.embedText(queries, TEXT);
+        server.rotation = () -> 1;
+
+        assertThat(server.findFailureKind(queries, TEXT)).isEqualTo(MODEL_MISMATCH);
+    }
+
+    @Test
     void checksQueriesAfterTheIntervalOrUnderAnotherName() {
+        server.settings = server.settings.with(EmbedderSettings.QUERY_CHECK_INTERVAL, "250ms");
         recordModel();
         ModelCheckingEmbedder queries = server.startNode(ModelCheckingEmbedder::forQueries);
         server.requests.clear();
@@ -256,6 +321,10 @@ class ModelCheckingEmbedderTest {
         ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
         server.embedText(embedder, TEXT);
         return embedder;
+    }
+
+    private void routeTextToAnotherModel() {
+        server.rotation = () -> server.requests.getLast().contains(TEXT) ? 1 : 0;
     }
 
     private static void addStoredChunk(ModelCheckingEmbedder embedder) {

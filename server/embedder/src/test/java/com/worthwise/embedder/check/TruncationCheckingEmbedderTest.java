@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.embedder.Embedder;
+import com.worthwise.simulator.KnownFailure;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TruncationCheckingEmbedderTest {
     private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
@@ -31,6 +33,16 @@ class TruncationCheckingEmbedderTest {
         assertThat(server.findFailureKind(embedder, TABLE.substring(TABLE.length() / 2)))
                 .isNull();
         assertThat(server.findFailureKind(embedder, PROSE)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A node only estimates the tokens of a text", withExceptions = KnownFailure.class)
+    void refusesATextWithMoreTokensThanEstimated() {
+        // Each "zo" is a token of its own.
+        server.truncation = text -> truncateTo512Tokens(text.replace("zo", "zo "));
+
+        KnownFailure.runAssertion(() -> assertThat(server.findFailureKind(embedder, "zozo ".repeat(300)))
+                .isEqualTo(INPUT_TOO_LONG));
     }
 
     @Test

@@ -60,6 +60,15 @@ final class EmbedderRateLimit {
 
     /** Counts a query and returns true, unless it must be refused. */
     boolean tryAcquire(ByteString workspaceKey, long nowMillis) {
+        return tryAcquireToken(workspaceKey, 1, nowMillis);
+    }
+
+    /** The same for the retry of a query, which uses none of its workspace's guaranteed count. */
+    boolean tryAcquireRetry(ByteString workspaceKey, long nowMillis) {
+        return tryAcquireToken(workspaceKey, 0, nowMillis);
+    }
+
+    private boolean tryAcquireToken(ByteString workspaceKey, int queryCount, long nowMillis) {
         if (!isActive(nowMillis)) {
             return true;
         }
@@ -71,7 +80,8 @@ final class EmbedderRateLimit {
         double maxTokenCount = 1 + (1 - RATE_SHARE) / 2 * queriesPerMilli * WINDOW_MILLIS;
         tokenCount = Math.min(maxTokenCount, tokenCount + (double) (nowMillis - refillMillis) * queriesPerMilli);
         refillMillis = nowMillis;
-        if (queryCountsByWorkspace.merge(workspaceKey, 1, Integer::sum) > GUARANTEED_QUERY_COUNT && tokenCount < 1) {
+        if (queryCountsByWorkspace.merge(workspaceKey, queryCount, Integer::sum) > GUARANTEED_QUERY_COUNT
+                && tokenCount < 1) {
             return false;
         }
         tokenCount = Math.max(-queriesPerMilli * WINDOW_MILLIS, tokenCount - 1);

@@ -382,7 +382,7 @@ final class QueryEmbedder {
         boolean admitted;
         synchronized (this) {
             limited = rateLimit.isActive(nowMillis);
-            admitted = rateLimit.tryAcquire(query.workspaceKey, nowMillis);
+            admitted = rateLimit.tryAcquireRetry(query.workspaceKey, nowMillis);
         }
         if (limited && admitted) {
             enqueueQuery(query);

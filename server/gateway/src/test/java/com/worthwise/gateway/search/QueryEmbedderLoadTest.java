@@ -143,6 +143,24 @@ class QueryEmbedderLoadTest {
     }
 
     @Test
+    void retriesUseNoneOfTheGuaranteedQueriesOfTheirWorkspace() {
+        startEmbedder();
+        for (int index = 0; index < 500; index++) {
+            if (index % 100 == 0) {
+                tokenCount = 50;
+            }
+            sendQuery("busy", 20, busyStatuses);
+            if (index % 17 == 0) {
+                sendQuery("other", 20, otherStatuses);
+            }
+            simulation.runFor(Duration.ofMillis(10));
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(otherStatuses).hasSize(30).containsOnly(200);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "The first refusal comes when the whole quota is used up",
             withExceptions = KnownFailure.class)

@@ -318,7 +318,9 @@ public final class EmbeddingScheduler {
                 nextIdleTestMillis = Math.max(nextIdleTestMillis, nowMillis + IDLE_TEST_INTERVAL_MILLIS);
                 recordEndpointFailure(call, failure, nowMillis);
                 verdicts.discardEvidence();
-                if (failure.mayBeOverload() && !failure.isIndependentOfInput()) {
+                // A proxy can answer 404 while its server restarts.
+                if ((failure.mayBeOverload() || failure.getKind() == EmbeddingException.Kind.CONFIGURATION)
+                        && !failure.isIndependentOfInput()) {
                     crashBackoff.recordOutage();
                 }
             }

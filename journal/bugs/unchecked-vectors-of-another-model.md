@@ -1,0 +1,19 @@
+# Vectors of another model passed between two checks
+
+**Found by** a model that read the manual's caveats, and then shown on a real node.
+
+| Trigger | Before | Cause | Fix |
+|---|---|---|---|
+| A server changes its model under the same name | 15 of the 50 searches that followed five changes had a wrong score, with status 200 | A gateway added the reference text only 250 ms after its last check | `embedder.query_check_interval` is 0 by default |
+| One request fails, and a load balancer then sends the chunk to another model | The wrong vector stayed. The chunk scored 0.13 for its own text | After any failure the check was a separate request, which reached the right model | A node sends the reference text alone, and then a combined request. Vectors with a separate check count only if the server refuses the reference text, or a second combined request |
+
+With the fixes, none of the 50 searches was wrong, and the chunk got the right vector.
+
+**Test.** `ModelCheckingEmbedderTest.refusesTheFirstQueryVector*` and `failureBeforeTheFirstResponse*`.
+
+**Cost.** Each request for queries has one more input of 31 bytes, which doubles the inputs of single queries. Its CPU was not measured. After a failure, one call takes another round trip, and during an outage every second call sends two requests.
+
+**Wrong guess.** The first version repeated the reference text after its `Retry-After`, as other checks do. On a real node, the queries that waited for that timed out.
+
+**Open.** A server that takes one input for each request, or refuses the reference text, cannot be checked in the same request (`serverWithOneInputPerRequest*`, expected to fail). Nor is the call after a failure, until the node has had one combined response.
+A model with a similarity of 0.97 passes, because that cannot be told from a server's numeric noise.
