@@ -245,10 +245,10 @@ public final class AdmissionControl {
         threadDelayNanos = delayNanos;
     }
 
-    /** Call it for each heartbeat. The limit at most doubles, so that this gateway's own requests can still hold it down. */
+    /** Call it for each heartbeat. The used limit at most doubles, so that this gateway's own requests can still hold it down. */
     public synchronized void applySummary(GatewayLoads.Summary summary) {
         clusterOverloadEndNanos = clock.getMonotonicNanos() + (summary.overloaded() ? SUMMARY_NANOS : 0);
-        gatewayQueue.limit.raiseLimit(Math.min(summary.minLimit(), 2 * gatewayQueue.limit.getLimit()));
+        gatewayQueue.limit.raiseLimit(Math.min(summary.minLimit(), 2 * gatewayQueue.limit.getUsedLimit()));
     }
 
     /** Returns the limit for {@link GatewayLoads#recordReport}. */
@@ -450,10 +450,14 @@ public final class AdmissionControl {
             }
             updateFlooding(flow, flow.queue, nowNanos);
             int factor = ticket.kind == RequestKind.BATCH ? Math.min(MAX_BATCH_TARGET_FACTOR, ticket.cost) : 1;
-            updateLimit(
-                    flow.queue,
-                    flow.queue.isFlooded() ? FLOOD_TARGET_NANOS : factor * ticket.kind.targetDelayNanos,
-                    nowNanos);
+            if (flow.queue.isFlooded()) {
+                updateLimit(flow.queue, FLOOD_TARGET_NANOS, nowNanos);
+            } else if (ticket.kind.revokesAccess()) {
+                // Revocations yield to no overload, so their limit keeps its base latency.
+                flow.queue.limit.updateLimit(ticket.kind.targetDelayNanos, false, clock.getWallClockMillis(), nowNanos);
+            } else {
+                updateLimit(flow.queue, factor * ticket.kind.targetDelayNanos, nowNanos);
+            }
             if (busyFlows.size() < MANY_BUSY_FLOW_COUNT || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {
                 return;
             }
@@ -503,8 +507,10 @@ public final class AdmissionControl {
         boolean othersActive = !flow.key.workspaceId().equals(lastWorkspaceId)
                 || nowNanos - lastOtherArrivalNanos < OTHERS_ACTIVE_NANOS;
         boolean yields = queue.isFlooded() || (othersActive && !flow.key.kind().revokesAccess());
-        boolean flooding =
-                queue.isOverloaded(nowNanos) && queue.getSurge() >= (yields ? FLOOD_DEMAND : LONE_FLOOD_DEMAND);
+        boolean needless = queue.isFlooded() && flow.key.kind().revokesAccess() && queue.limit.wasDropFutile();
+        boolean flooding = !needless
+                && queue.isOverloaded(nowNanos)
+                && queue.getSurge() >= (yields ? FLOOD_DEMAND : LONE_FLOOD_DEMAND);
         if (flooding && !queue.isFlooded()) {
             queue.startFlood(nowNanos);
             LOGGER.info(

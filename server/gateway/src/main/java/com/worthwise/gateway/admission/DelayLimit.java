@@ -85,6 +85,11 @@ final class DelayLimit {
     private double baseNanos;
     private double unloadedNanos;
     private long epoch;
+
+    /** The latency before {@link #dropToMinimum}, until the next period ends. Otherwise 0. */
+    private double dropLatencyNanos;
+
+    private boolean dropFutile;
     private long overloadEndNanos;
     private long congestionEndNanos;
     private long saturationEndNanos;
@@ -148,8 +153,15 @@ final class DelayLimit {
         resetBase();
         limit = minLimit;
         reference = null;
+        dropLatencyNanos = medianNanos;
+        dropFutile = false;
         congestionEndNanos = nowNanos + CONGESTION_NANOS;
         startPeriod(nowNanos);
+    }
+
+    /** Returns true if the latency has not followed the latest {@link #dropToMinimum}, so the running requests have not caused it. */
+    boolean wasDropFutile() {
+        return dropFutile;
     }
 
     void raiseLimit(double lowestLimit) {
@@ -249,6 +261,10 @@ final class DelayLimit {
             // A limit engages only if three quarters are late, so that a hot minority and a pause together do not
             // engage it.
             medianNanos = (double) Math.max(1, samples[Double.isInfinite(limit) ? count / 4 : count / 2]);
+            if (dropLatencyNanos > 0) {
+                dropFutile = medianNanos > FALLEN_SHARE * dropLatencyNanos;
+                dropLatencyNanos = 0;
+            }
             if (reference != null && medianNanos <= FALLEN_SHARE * reference.latencyNanos()) {
                 saturationEndNanos = nowNanos + CONGESTION_NANOS;
                 reference = null;

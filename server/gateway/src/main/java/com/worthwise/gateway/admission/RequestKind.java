@@ -11,9 +11,9 @@ public enum RequestKind {
     /** The patches without readers, and the puts of workspaces. */
     UPDATE(16, 120, 3000, 8000),
     /** Patches of readers, and small batches of only those, restrictions and deletes. */
-    RESTRICTION(16, 400, 3000, 8000),
+    RESTRICTION(16, 200, 3000, 8000),
     /** Deletes, and small batches of only deletes. A flood of restrictions does not delay them. */
-    DELETE(16, 400, 3000, 8000);
+    DELETE(16, 200, 3000, 8000);
 
     /** A flow with more unanswered requests gets a queue of its own, whose limit starts here. Writes share rounds, so they get more. */
     final int initialLimit;

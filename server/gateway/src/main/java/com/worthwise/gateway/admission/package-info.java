@@ -24,11 +24,11 @@
  * </pre>
  *
  * <p>A flow is busy once its unanswered requests exceed that first limit. It passes its own queue instead of that of the partition's writes, and its
- * latency steers no shared limit. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
+ * latency steers no shared limit, except for four samples a second once 16 flows are busy. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *
- * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them, and whose limit stays at 16 or more
- * unless they are a flood. The shared queues start the request
+ * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them. It has a target of 200 ms and a lowest
+ * limit of 16, and no overload of others lowers its base latency. The shared queues start the request
  * whose flow has the least unanswered work first, so workspaces get equal time in the slots, and a slow request costs more than a fast
  * one.
  *
@@ -50,7 +50,7 @@
  *
  * <p>Other workspaces wait in the same cores and disks as a flow's running requests. So an overloaded flow that offers twice its highest
  * recent rate beside other workspaces, or five times alone or with revocations, gets a target of 10 ms, or a quarter above its latency at the lowest limit.
- * That ends when its rate falls. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
+ * That ends when its rate falls, or for revocations if the lowest limit has not lowered their latency. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
  * gets another trial. The log names it, and {@code worthwise_gateway_throttled_flows} counts the overloaded flows.
  *
  * <p>journal/admission-control.md has the measurements and the designs that failed.

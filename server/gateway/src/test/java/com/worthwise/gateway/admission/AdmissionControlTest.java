@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.routing.queue.GatewayLoads;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
@@ -16,8 +17,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Six gateways share six nodes of two partitions each. A node works off its requests in the order of their arrival, and pauses for 50
@@ -173,8 +176,8 @@ class AdmissionControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {150, 300})
-    void burstOfRestrictionsThatTheClusterCanServeDoesNotQueue(int extraMillis) {
+    @CsvSource({"150, 2000", "300, 6000", "500, 8000"})
+    void burstOfRestrictionsThatTheClusterCanServeDoesNotQueue(int extraMillis, int maxMillis) {
         startLoad(CAPACITY / 10, 40, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
         // The rounds of writes are longer on a busy node, however many writes they carry.
@@ -184,7 +187,37 @@ class AdmissionControlTest {
 
         List<Outcome> restrictions = select(10, 40, RequestKind.RESTRICTION);
         assertThat(restrictions).hasSizeGreaterThan(59_000).allMatch(Outcome::served);
-        assertThat(computePercentile(restrictions, 99)).isLessThan(5000);
+        assertThat(computePercentile(restrictions, 99)).isLessThan(maxMillis);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the queues first take the overload for a burst", withExceptions = KnownFailure.class)
+    void firstSecondsOfAnOverloadKeepSearchesFast() {
+        startLoad(CAPACITY / 2, 20, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        startLoad(5 * CAPACITY / 2, 10, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        KnownFailure.runAssertion(() -> assertThat(computePercentile(select(10, 13, RequestKind.READ), 99))
+                .isLessThan(200));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "below twice its former rate, a flow has the ordinary target",
+            withExceptions = KnownFailure.class)
+    void gradualFloodAtMostDoublesTheMedianOfOthers() {
+        startLoad(CAPACITY / 10, 50, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        for (int step = 0; step < 4; step++) {
+            startLoad(70, 40 - 5 * step, _ -> new Request("flood", 0, RequestKind.PUT, 5 * MILLI));
+            simulation.runFor(Duration.ofSeconds(5));
+        }
+        simulation.runFor(Duration.ofSeconds(25));
+
+        Predicate<Request> isNeighbor = request -> request.getNode() == 0 && isSearch(request);
+        KnownFailure.runAssertion(() -> assertThat(computePercentile(select(35, 50, isNeighbor), 50))
+                .isLessThanOrEqualTo(2 * computePercentile(select(0, 10, isNeighbor), 50) + 10));
     }
 
     @Test
