@@ -100,13 +100,17 @@ final class WordAnalyzer extends Analyzer {
                 tokenizer,
                 CJKBigramFilter.HAN | CJKBigramFilter.HIRAGANA | CJKBigramFilter.KATAKANA | CJKBigramFilter.HANGUL,
                 emitsUnigrams);
-        stream = new IdentifierFilter(new EnglishPossessiveFilter(new IndicNormalizationFilter(stream)), emitsUnigrams);
+        return new TokenStreamComponents(tokenizer, CjkBypass.wrapFilters(stream, this::addWordFilters));
+    }
+
+    TokenStream addWordFilters(TokenStream input) {
+        TokenStream stream =
+                new IdentifierFilter(new EnglishPossessiveFilter(new IndicNormalizationFilter(input)), emitsUnigrams);
         // The Greek filter lowercases every script, and also folds Greek accents and the final sigma.
         stream = new StopFilter(
                 new GreekLowerCaseFilter(stopWords.isEmpty() ? new StopWordNames(stream) : stream), stopWords);
         stream = new PersianNormalizationFilter(new ArabicNormalizationFilter(stream));
-        return new TokenStreamComponents(
-                tokenizer, new PorterStemFilter(new ASCIIFoldingFilter(new AccentFilter(stream))));
+        return new PorterStemFilter(new ASCIIFoldingFilter(new AccentFilter(stream)));
     }
 
     private static byte[] limitTerm(byte[] term) {
