@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.Role;
@@ -25,19 +26,24 @@ import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Setting;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackpressureTest {
+    private static final int WORKSPACE_COUNT = 3000;
+
     private LogCluster cluster;
     private int pageCount;
 
@@ -184,6 +190,25 @@ final class BackpressureTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the logged summary lists 1,024 workspaces of a shard", withExceptions = KnownFailure.class)
+    void electionResetsNoBoundOfThousandsOfWorkspaces() {
+        startCluster(LogSettings.MAX_CHUNKS_PER_WORKSPACE, "1");
+        assertThat(countAcceptedWorkspaces("first")).isEqualTo(WORKSPACE_COUNT);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(countAcceptedWorkspaces("second")).isZero();
+
+        for (int election = 0; election < 3; election++) {
+            String leader = cluster.waitForLeader(PARTITION_ID);
+            cluster.crashNode(leader);
+            cluster.startNode(leader);
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
+
+        long acceptedCount = countAcceptedWorkspaces("third");
+        KnownFailure.runAssertion(() -> assertThat(acceptedCount).isZero());
+    }
+
+    @Test
     void diskOfAFollowerRefusesWritesBeforeItIsFull() {
         startCluster(LogSettings.MIN_FREE_DISK_BYTES, "1GiB");
         List<String> followers = cluster.listFollowers(PARTITION_ID);
@@ -322,6 +347,16 @@ final class BackpressureTest {
                 .mapToObj(_ -> createNewPage(workspaceIndex))
                 .toList();
         return (int) cluster.write(puts).stream()
+                .filter(result -> result.getOutcome() == APPLIED)
+                .count();
+    }
+
+    private long countAcceptedWorkspaces(String documentId) {
+        return IntStream.range(0, WORKSPACE_COUNT)
+                .mapToObj(index -> createPut(
+                        Keys.createDocumentKey(Keys.createWorkspaceKey("workspace-" + index), documentId), "text"))
+                .gather(Gatherers.windowFixed(500))
+                .flatMap(puts -> cluster.write(puts).stream())
                 .filter(result -> result.getOutcome() == APPLIED)
                 .count();
     }

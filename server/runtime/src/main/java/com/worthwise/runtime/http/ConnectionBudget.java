@@ -15,6 +15,9 @@ final class ConnectionBudget {
     /** Idle connections leave the rest of the pool, so that the largest request still fits. */
     private static final double MAX_POOL_SHARE = 0.375;
 
+    /** No idle connection gets this last fraction of the descriptors, so that no key can keep all others out. */
+    private static final int RESERVE_DIVISOR = 8;
+
     private final int maxConnectionCount;
     /** Applies to the anonymous and to the identified connections, separately. */
     private final int maxUnchargedCount;
@@ -29,7 +32,7 @@ final class ConnectionBudget {
         ANONYMOUS,
         UNCHARGED,
         CHARGED,
-        /** There is no memory for an idle connection, so it is charged to its request and closes after the response. */
+        /** There is no memory or descriptor for an idle connection, so it is charged to its request and closes after the response. */
         SINGLE_REQUEST,
         /** It was refused or evicted, or is closed. */
         RELEASED
@@ -87,7 +90,10 @@ final class ConnectionBudget {
                 if (!anonymousSlots.remove(this)) {
                     return state;
                 }
-                if (unchargedCount < maxUnchargedCount) {
+                if (connectionCount - anonymousSlots.size()
+                        > maxConnectionCount - maxConnectionCount / RESERVE_DIVISOR) {
+                    state = State.SINGLE_REQUEST;
+                } else if (unchargedCount < maxUnchargedCount) {
                     unchargedCount++;
                     state = State.UNCHARGED;
                 } else if (memory.getAmount() + connectionBytes <= maxChargedBytes && memory.canGrow(connectionBytes)) {

@@ -70,6 +70,16 @@ final class ConnectionLimitTest extends EmbeddedConnections {
     }
 
     @Test
+    void idleConnectionsWithAKeyLeaveFileDescriptorsForOthers() {
+        HttpServerConnections smallServer = new HttpServerConnections(this, 16, 100);
+
+        assertThat(Stream.generate(() -> sendRequest(addChannel(smallServer), REQUEST_WITH_KEY))
+                        .limit(40))
+                .allMatch(head -> head.startsWith("HTTP/1.1 200"));
+        assertThat(countOpenConnections()).isEqualTo(14);
+    }
+
+    @Test
     void onlyIdentifiedConnectionsExhaustTheFileDescriptors() {
         ConnectionBudget budget = new ConnectionBudget(2, 100, memory);
         List<String> evictedNames = new ArrayList<>();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.runtime.http.HttpRequest;
 import com.worthwise.runtime.memory.FairPool;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.system.simulation.SimulatedCluster;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a gateway's memory as the HTTP server does for paused transfers: it screens the head, and then grows the lease. */
 class SlowTenantSimulationTest {
@@ -72,6 +74,21 @@ class SlowTenantSimulationTest {
 
     @Test
     void pausedPutsInManyWorkspacesOfOneKeyKeepNobodyElseOut() {
+        pausePutsInManyWorkspaces();
+
+        assertOthersAreServed();
+    }
+
+    @Test
+    @ExpectedToFail(value = "one key can hold seven eighths of the memory", withExceptions = KnownFailure.class)
+    void pausedPutsInManyWorkspacesLeaveMemoryForTheLargestRequestOfAnotherKey() {
+        pausePutsInManyWorkspaces();
+
+        boolean held = tryHoldBytes(SimulatedCluster.API_KEY, "POST", "/v1/batch", 32 << 20);
+        KnownFailure.runAssertion(() -> assertThat(held).isTrue());
+    }
+
+    private void pausePutsInManyWorkspaces() {
         List<String> workspaceIds =
                 IntStream.range(0, 400).mapToObj(index -> "slow" + index).toList();
         String key = api.client
@@ -86,8 +103,6 @@ class SlowTenantSimulationTest {
                 byteCount /= 2;
             }
         }
-
-        assertOthersAreServed();
     }
 
     @Test
