@@ -264,6 +264,17 @@ class ControllerServiceTest {
     }
 
     @Test
+    void drainsANodeByItsHost() {
+        FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
+        cluster.startNode("c.example.com:7400", "c.example.com:7400", List.of(Role.GATEWAY));
+        cluster.waitUntil("the node has joined", () -> cluster.getStatus().getNodesCount() == 5);
+
+        OperationStatus drain = cluster.waitForOperation(cluster.startOperation(createDrain("c.example.com")));
+
+        assertThat(drain.getDetail()).isEqualTo("node c.example.com:7400 holds no replica and can be stopped");
+    }
+
+    @Test
     void refusesADrainThatLeavesTooFewNodesAndForgetsADrainedNode() {
         FakeCluster cluster = FakeCluster.startCluster(4, SETTINGS);
         String operationId = cluster.startOperation(createDrain("node0"));

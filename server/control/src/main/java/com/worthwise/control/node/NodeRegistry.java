@@ -194,10 +194,6 @@ public final class NodeRegistry {
         return nodesByAddress.get(address);
     }
 
-    public @Nullable TrackedNode findNodeByName(String name) {
-        return nodesByName.get(name);
-    }
-
     /** Returns the name of the node at {@code address}, or the address if no such node is registered. */
     public String getName(String address) {
         TrackedNode node = nodesByAddress.get(address);

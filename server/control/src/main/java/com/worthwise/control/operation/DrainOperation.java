@@ -8,6 +8,7 @@ import com.worthwise.control.partition.ClusterObserver;
 import com.worthwise.control.partition.TrackedPartition;
 import com.worthwise.control.planner.ClusterView.Health;
 import com.worthwise.control.planner.PlannerLimits;
+import com.worthwise.control.recovery.ClusterDiscovery;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.OperationStatus;
@@ -32,16 +33,17 @@ final class DrainOperation extends Operation {
         address = record.getDrainedAddress();
     }
 
-    /** Returns the address of {@code nodeName}. Throws REJECTED if it is unknown or its replicas have nowhere to go. */
+    /** Returns the address of the node with the name, address or host {@code nodeName}. Throws REJECTED if it is unknown or its replicas have nowhere to go. */
     static String validateDrain(ClusterObserver cluster, String nodeName, Set<String> drainingAddresses) {
-        TrackedNode drained = cluster.registry().findNodeByName(nodeName);
-        if (drained == null) {
-            throw new RpcException(RpcStatus.REJECTED, "no node is named \"" + nodeName + "\"");
-        }
-        String address = drained.descriptor.getAddress();
+        List<NodeDescriptor> nodes = cluster.registry().getNodes().stream()
+                .map(node -> node.descriptor)
+                .toList();
+        NodeDescriptor drained = ClusterDiscovery.findNode(nodes, nodeName)
+                .orElseThrow(() -> new RpcException(RpcStatus.REJECTED, "no node is named \"" + nodeName + "\""));
+        String address = drained.getAddress();
         if (cluster.countReplicas(address) > 0
                 || cluster.partitions().getPartitions().stream().anyMatch(partition -> partition.descriptor == null)) {
-            requireRemainingNodes(cluster.registry(), drained.descriptor, drainingAddresses);
+            requireRemainingNodes(cluster.registry(), drained, drainingAddresses);
         }
         return address;
     }

@@ -171,7 +171,7 @@ public final class ClusterDiscovery {
     }
 
     /** Finds a node by its name or address, or else by its host. Throws REJECTED if that matches several addresses. */
-    static Optional<NodeDescriptor> findNode(List<NodeDescriptor> nodes, String nameOrAddress) {
+    public static Optional<NodeDescriptor> findNode(List<NodeDescriptor> nodes, String nameOrAddress) {
         return findOnlyNode(
                         nodes,
                         nameOrAddress,
