@@ -89,7 +89,7 @@ abstract class SweepOperation extends Operation {
         return progress.build();
     }
 
-    private static long countNodes(ClusterObserver cluster, Role store) {
+    static long countNodes(ClusterObserver cluster, Role store) {
         return cluster.registry().getNodes().stream()
                 .filter(node -> node.descriptor.getRolesList().contains(store))
                 .count();

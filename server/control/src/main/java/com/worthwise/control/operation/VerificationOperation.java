@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -38,13 +39,14 @@ import java.util.stream.Stream;
  * waits until it is back or replaced, and the operation fails after the stall timeout.
  *
  * <p>The cursors of the metadata store also compare the log's replicas with each other. Three log nodes cannot replace a member
- * that is down, so the result only names it.
+ * that is down, so the result only names it. It also only names a store replica of a removed node if no node can replace it.
  */
 final class VerificationOperation extends SweepOperation {
     private static final Duration COMPARISON_TIMEOUT = Duration.ofMinutes(1);
     private static final int LOG_COMPARISON_CLUSTER_VERSION = 5;
 
     private final Set<String> skippedNodeNames = new TreeSet<>();
+    private final Set<String> removedAddresses = new TreeSet<>();
 
     /** For each partition, a version that it had after the operation began. */
     private final Map<Long, Long> minVersions = new HashMap<>();
@@ -60,16 +62,17 @@ final class VerificationOperation extends SweepOperation {
 
     @Override
     CompletableFuture<Visit> visitRange(ShardDescriptor shard, KeyRange range) {
+        List<Replica> replicas = listComparedReplicas(shard);
         // The first replica decides how far this visit goes, and the others compare the same keys.
         return getMinVersion(range.getStartKey())
-                .thenCompose(minVersion -> compareRows(shard, shard.getReplicas(0), range, minVersion)
+                .thenCompose(minVersion -> compareRows(shard, replicas.getFirst(), true, range, minVersion)
                         .thenCompose(first -> {
                             KeyRange compared = KeyRanges.createRange(range.getStartKey(), first.endKey());
                             List<CompletableFuture<Visit>> visits = new ArrayList<>();
-                            shard.getReplicasList().stream()
+                            replicas.stream()
                                     .skip(1)
                                     .forEach(replica -> visits.add(compareAllRows(
-                                            compared, rest -> compareRows(shard, replica, rest, minVersion))));
+                                            compared, rest -> compareRows(shard, replica, false, rest, minVersion))));
                             if (shard.getStore() == Role.METADATA
                                     && context.isClusterVersionActive(LOG_COMPARISON_CLUSTER_VERSION)) {
                                 visits.add(compareLogReplicas(compared, minVersion));
@@ -112,8 +115,27 @@ final class VerificationOperation extends SweepOperation {
                                         ? ""
                                         : ". The log replicas of nodes that were down were not compared: "
                                                 + String.join(", ", skippedNodeNames))
+                                + (removedAddresses.isEmpty()
+                                        ? ""
+                                        : ". The replicas of removed nodes were not compared, and need new nodes: "
+                                                + String.join(", ", removedAddresses))
                         : differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
                                 + String.join("; ", getProgress().getFindingsList()));
+    }
+
+    /** Omits the replicas of removed nodes if every node with the shard's role already has one, because no repair can then start. */
+    private List<Replica> listComparedReplicas(ShardDescriptor shard) {
+        Map<Boolean, List<Replica>> replicasByRegistration = shard.getReplicasList().stream()
+                .collect(Collectors.partitioningBy(
+                        replica -> cluster.registry().findNode(replica.getAddress()) != null));
+        List<Replica> registered = replicasByRegistration.getOrDefault(true, List.of());
+        if (registered.isEmpty() || registered.size() < countNodes(cluster, shard.getStore())) {
+            return shard.getReplicasList();
+        }
+        replicasByRegistration
+                .getOrDefault(false, List.of())
+                .forEach(replica -> removedAddresses.add(replica.getAddress()));
+        return registered;
     }
 
     private CompletableFuture<Long> getMinVersion(ByteString key) {
@@ -177,7 +199,7 @@ final class VerificationOperation extends SweepOperation {
     }
 
     private CompletableFuture<Visit> compareRows(
-            ShardDescriptor shard, Replica replica, KeyRange range, long minVersion) {
+            ShardDescriptor shard, Replica replica, boolean first, KeyRange range, long minVersion) {
         VerifyReplicaRequest request = VerifyReplicaRequest.newBuilder()
                 .setReplicaId(replica.getReplicaId())
                 .setRange(range)
@@ -193,7 +215,6 @@ final class VerificationOperation extends SweepOperation {
                 .thenApply(response -> {
                     // Documents and chunks are counted once, and differences once for each replica.
                     VerificationCounts.Builder counts = response.getCounts().toBuilder();
-                    boolean first = replica.equals(shard.getReplicas(0));
                     if (!first || shard.getStore() != Role.METADATA) {
                         counts.clearCheckedDocumentCount();
                     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import com.worthwise.client.model.ClusterStatus;
+import com.worthwise.client.model.Operation;
 import com.worthwise.consensus.message.TrustDisksResponse;
 import com.worthwise.consensus.message.WaitingReplica;
 import com.worthwise.consensus.replica.ConsensusMethods;
@@ -136,6 +137,24 @@ class LostNodeRecoveryTest {
         assertThat(trustDisks("node-3").getWaitingReplicasList())
                 .extracting(WaitingReplica::getGroupId)
                 .containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void verifiesTheLastNodeAndNamesTheRemovedOnes() {
+        startTraffic(3);
+        loaded.load.stopTraffic();
+        cluster.waitFor(Duration.ofSeconds(5));
+        List<String> lostNames = List.of("node-1", "node-2");
+        lostNames.forEach(cluster::destroyNode);
+        lostNames.forEach(name -> recoverLostNode("node-3", name, true));
+
+        Operation verification = loaded.operator.waitForOperation(
+                loaded.operator.startOperation("verifications", Map.of()), Duration.ofMinutes(2));
+
+        assertThat(verification.isSucceeded()).isTrue();
+        assertThat(verification.detail())
+                .startsWith("every store replica agrees with the log")
+                .contains("The replicas of removed nodes were not compared");
     }
 
     private TrustDisksResponse trustDisks(String calledName) {

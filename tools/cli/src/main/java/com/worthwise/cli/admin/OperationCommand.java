@@ -82,17 +82,15 @@ public abstract class OperationCommand extends ClientCommand {
     /** Returns the outcome of an operation that has ended. */
     public static String formatOperation(Operation operation) {
         Operation.Verification result = operation.result();
+        String detail = TerminalText.escapeLine(Objects.toString(operation.detail(), ""));
         if (result == null || !operation.isSucceeded()) {
-            String detail = TerminalText.escapeLine(Objects.toString(operation.detail(), ""));
             return "The " + Objects.toString(operation.kind(), "operation").replace('_', ' ') + " " + operation.state()
                     + (detail.isEmpty() ? "." : ": " + detail);
         }
         return "Checked " + TerminalText.formatCount(result.checkedDocumentCount(), "document") + ": "
                 + result.missingCount() + " missing, " + result.orphanedCount() + " orphaned, "
                 + result.mismatchedCount() + " mismatched." + formatRejections(result)
-                + (result.countDifferences() == 0
-                        ? ""
-                        : "\n" + TerminalText.escapeLine(Objects.toString(operation.detail(), "")));
+                + (result.countDifferences() == 0 && !detail.contains("not compared") ? "" : "\n" + detail);
     }
 
     private static String formatRejections(Operation.Verification result) {
@@ -163,7 +161,7 @@ public abstract class OperationCommand extends ClientCommand {
 
     @Command(name = "drain", description = "Move every replica off a node and remove it from the cluster.")
     public static final class Drain extends OperationCommand {
-        @Parameters(paramLabel = "NODE", description = "Node name, as status shows it.")
+        @Parameters(paramLabel = "NODE", description = "Name, address or host of the node.")
         private String nodeName = "";
 
         @Override
