@@ -52,7 +52,7 @@ been shown are in the [README](../README.md#known-issues).
 
 Independent testers (models) left these without a script.
 
-- After a handover, `status` can name a partition without a leader as a critical problem until the new leader's next heartbeat. A rolling restart briefly showed `backup_failing`. The alerts wait longer.
+- A rolling restart briefly showed `backup_failing`. The alerts wait longer.
 - A single node without its write-ahead log continues from its checkpoint after `recover --accept-data-loss`, although its backup is newer, and then backs that state up.
 - A backward clock step about as long as an earlier outage may shift `restore --at`.
 - `GET /v1/workspaces` showed the partial counts of a workspace that was being restored. `backup verify` skips `witness/`.

@@ -128,12 +128,13 @@ final class StatusReport {
 
     private void addPartition(TrackedPartition partition, KeyRange range) {
         GroupView group = partition.group.createView(registry);
+        String leaderAddress = partition.group.getReportedLeaderAddress();
         ClusterStatus.Shard.Builder shard = status.addShardsBuilder()
                 .setStore(Role.LOG)
                 .setShardId(partition.partitionId)
                 .setEpoch(partition.location.getEpoch())
                 .setRange(partition.location.getRange())
-                .setLeaderName(group.leaderAddress().isEmpty() ? "" : registry.getName(group.leaderAddress()))
+                .setLeaderName(leaderAddress.isEmpty() ? "" : registry.getName(leaderAddress))
                 .setWritesPerSecond(partition.group.getStatus().getWritesPerSecond())
                 .setAwaitsRestore(partition.group.getStatus().getAwaitsRestore())
                 .addAllFencedWorkspaceKeys(partition.group.getStatus().getFencedWorkspaceKeysList().stream()

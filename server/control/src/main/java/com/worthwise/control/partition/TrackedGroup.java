@@ -8,6 +8,7 @@ import com.worthwise.control.state.LeaderContext;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.routing.ControllerLink;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ public final class TrackedGroup {
                     PartitionReplicaStatus::getMembershipTerm)
             .thenComparingLong(PartitionReplicaStatus::getMembershipIndex);
     private static final long STALL_TIMEOUT_MILLIS = 10_000;
+    private static final long SUCCESSOR_TIMEOUT_MILLIS = 4 * ControllerLink.HEARTBEAT_INTERVAL.toMillis();
 
     private final long groupId;
     private final LeaderContext context;
@@ -29,6 +31,11 @@ public final class TrackedGroup {
     private long membershipMillis;
     private String leaderAddress = "";
     private long leaderReportMillis;
+
+    /** The last leader, if it has reported that it follows in a higher term, and the time of that report. */
+    private String predecessorAddress = "";
+
+    private long stepDownMillis;
 
     /** Consecutive reports of one {@code logIndex} by a serving member that its leader does not list as caught up. */
     private record Stall(long logIndex, long firstReportMillis, long lastReportMillis) {}
@@ -56,6 +63,8 @@ public final class TrackedGroup {
             leaderReportMillis = context.getNowMillis();
         } else if (!status.getLeader() && address.equals(leaderAddress)) {
             leaderAddress = "";
+            predecessorAddress = status.getTerm() > membership.getTerm() ? address : "";
+            stepDownMillis = context.getNowMillis();
         }
         boolean changed = !reported || MEMBERSHIP_ORDER.compare(status, membership) != 0;
         if (fromLeader || (leaderless && status.getMembersCount() > 0 && !outdated && changed)) {
@@ -101,6 +110,13 @@ public final class TrackedGroup {
     /** Returns the address of the leader, or an empty string if none has reported within the failure timeout. */
     public String getLeaderAddress() {
         return context.getNowMillis() - leaderReportMillis > context.limits.failureTimeoutMillis() ? "" : leaderAddress;
+    }
+
+    /** Returns the leader for the status. After a handover that is its predecessor, until the successor's heartbeat is overdue. */
+    public String getReportedLeaderAddress() {
+        return leaderAddress.isEmpty() && context.getNowMillis() - stepDownMillis <= SUCCESSOR_TIMEOUT_MILLIS
+                ? predecessorAddress
+                : getLeaderAddress();
     }
 
     public long getMembershipIndex() {

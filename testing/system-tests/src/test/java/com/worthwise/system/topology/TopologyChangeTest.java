@@ -56,6 +56,22 @@ class TopologyChangeTest {
     }
 
     @Test
+    void handoverOfALeadershipIsNoProblem() {
+        LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of("log.initial_partition_count", "12"));
+        String joinedName = loaded.joinNode("all");
+        String operationId = loaded.startDrain("node-1");
+        for (int step = 0; step < 1500; step++) {
+            loaded.cluster.waitFor(Duration.ofMillis(20));
+            loaded.operator
+                    .findStatus("")
+                    .ifPresent(status -> assertThat(status.problems())
+                            .noneMatch(problem -> problem.kind().equals("partition_unavailable")));
+        }
+        loaded.waitForSuccess(operationId);
+        assertThat(loaded.listShards("log", "")).anyMatch(shard -> joinedName.equals(shard.leader()));
+    }
+
+    @Test
     void givesAWorkspaceItsOwnPartitionWithoutEmbeddingAgain() {
         LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of());
         loaded.load.auditWorkspaces();
