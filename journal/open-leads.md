@@ -55,7 +55,7 @@ Independent testers (models) left these without a script.
 - A rolling restart briefly showed `backup_failing`. The alerts wait longer.
 - A single node without its write-ahead log continues from its checkpoint after `recover --accept-data-loss`, although its backup is newer, and then backs that state up.
 - A backward clock step about as long as an earlier outage may shift `restore --at`.
-- `GET /v1/workspaces` showed the partial counts of a workspace that was being restored. `backup verify` skips `witness/`.
+- `backup verify` skips `witness/`.
 - `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
 - The TypeScript client drops `NaN` and `Infinity` attributes, and a fractional `timeout_ms` gives 503 after 29 s. Python's records turn `-0` into `0`.
 - Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.

@@ -52,7 +52,7 @@ export interface DocumentRecord extends Partial<PutFields> {
 
 export interface WorkspaceEntry {
   workspace_id: string;
-  state: "live" | "deleted";
+  state: "live" | "deleted" | "restoring";
   /** Only for a reopened workspace: the version of its latest deletion. */
   deleted_version?: number;
   document_count: number;

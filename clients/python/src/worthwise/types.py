@@ -130,7 +130,7 @@ class Workspace(TypedDict):
 
 class WorkspaceEntry(TypedDict):
     workspace_id: str
-    state: Literal["live", "deleted"]
+    state: Literal["live", "deleted", "restoring"]
     document_count: int
     chunk_count: int
     deleted_version: NotRequired[int]

@@ -37,6 +37,7 @@ import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.ListWorkspacesRequest;
 import com.worthwise.protocol.message.ListWorkspacesResponse;
 import com.worthwise.protocol.message.ReadConfirmation;
+import com.worthwise.protocol.message.RestoreState;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
 import com.worthwise.protocol.message.ScanDocumentsResponse;
 import com.worthwise.protocol.message.WorkspaceRanking;
@@ -58,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionReads {
     private static final int MAX_RUNNING_READ_COUNT = 8192;
+    private static final int RESTORING_STATE_CLUSTER_VERSION = 5;
     private static final long MAX_WAIT_MILLIS = 60_000;
     /** How long a read by key waits for a follower to apply its {@code min_version}. */
     private static final long MIN_VERSION_WAIT_MILLIS = 200;
@@ -160,8 +162,21 @@ final class PartitionReads {
                         applied.requireKey(range.getStartKey());
                         applied.requireRange(range);
                     },
-                    reader -> ListingQueries.listWorkspaces(reader, range, request.getLimit()));
+                    reader -> markRestoringWorkspaces(
+                            reader, ListingQueries.listWorkspaces(reader, range, request.getLimit())));
         });
+    }
+
+    private ListWorkspacesResponse markRestoringWorkspaces(PartitionReader reader, ListWorkspacesResponse listing) {
+        RestoreState restore = reader.readPosition().getRestore();
+        if (restore.getFencesCount() == 0
+                || !context.getEnvironment().getDisk().getClusterVersion().isActive(RESTORING_STATE_CLUSTER_VERSION)) {
+            return listing;
+        }
+        ListWorkspacesResponse.Builder marked = listing.toBuilder();
+        marked.getEntriesBuilderList()
+                .forEach(entry -> entry.setRestoring(RestoreSteps.findFenceId(restore, entry.getWorkspaceKey()) != 0));
+        return marked.build();
     }
 
     CompletableFuture<WorkspaceRanking> listLargestWorkspaces(ListLargestWorkspacesRequest request) {

@@ -296,7 +296,9 @@ public final class ListingApi {
 
     private static void writeWorkspace(JsonGenerator json, ListWorkspacesResponse.Entry entry) throws IOException {
         json.writeStringField("workspace_id", Keys.getWorkspaceId(entry.getWorkspaceKey()));
-        json.writeStringField("state", entry.getWorkspace().getDeleted() ? "deleted" : "live");
+        json.writeStringField(
+                "state",
+                entry.getRestoring() ? "restoring" : entry.getWorkspace().getDeleted() ? "deleted" : "live");
         json.writeNumberField("document_count", entry.getWorkspace().getDocumentCount());
         json.writeNumberField("chunk_count", entry.getWorkspace().getChunkCount());
         if (!entry.getWorkspace().getDeleted()) {

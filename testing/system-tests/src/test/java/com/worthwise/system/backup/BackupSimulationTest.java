@@ -432,6 +432,13 @@ class BackupSimulationTest {
         }
         assertThat(source.operator.findStatus("").orElseThrow().problems())
                 .anyMatch(problem -> problem.detail().contains("workspace \"notes\" refuses requests"));
+        assertThat(source.operator
+                        .sendRequest("GET", "/v1/workspaces", null)
+                        .parseTree()
+                        .get("workspaces"))
+                .filteredOn(entry -> entry.get("state").asText().equals("restoring"))
+                .extracting(entry -> entry.get("workspace_id").asText())
+                .containsExactly("notes");
         source.flushBackup();
         assertThat(source.requireOutcome(
                         "failed", "restores", RestoreRequest.ofWorkspace(URL, null, "notes", "copy", false)))
