@@ -57,6 +57,31 @@ import picocli.CommandLine.Option;
                 the k-NN plugin from Maven Central into a temporary directory, which it removes. Under root, the
                 peer runs as nobody.
 
+                Worthwise:
+                - 3 nodes with every role. The log with the whole pages has 3 copies, and each store 2.
+                - An edit is one HTTP request with the whole page and an API key. The server chunks, hashes,
+                  diffs, versions and calls the embedder, whose latency counts, and checks the version of hits.
+                - A new chunk is searchable after embedding. Compaction and write-ahead logs are counted.
+                - Unused here: failover, splits, backpressure for each workspace, and reported freshness.
+
+                Both peers:
+                - Everything has 3 copies, but only the chunks of a page are stored.
+                - The client chunks, hashes, diffs, versions and embeds, which is not counted and has no
+                  embedder latency. It sends the changes of 50 ms together. Write-ahead logs are not counted.
+
+                PostgreSQL:
+                - A primary and 2 standbys with ANY 1. Each connection authenticates once.
+                - halfvec: exact up to 3,000 chunks, then one-bit codes with reranking.
+                - A new chunk is searchable at commit, and the query's snapshot is the version check.
+                - Autovacuum, checkpoints and replay are counted. Unused here: transactions and SQL.
+
+                OpenSearch:
+                - 3 nodes with segment replication, and no authentication.
+                - int8: exact up to 200,000 chunks, then HNSW.
+                - A new chunk is searchable after the next 2 s refresh. The version check is a second request.
+                - Refreshes, merges and segment copies are counted. Unused here: failover, full-text search
+                  and aggregations.
+
                 The default rates suit 32 cores, so lower --rate and --peer-rate on a smaller machine or under
                 taskset. With --memory-limit, PostgreSQL loads without the limit, and then gets a quarter of it
                 as shared_buffers. With --json, the last line has every run and the medians.

@@ -34,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Starts this build on the data of a release, which {@code create-upgrade-fixture} wrote. Every document, tombstone, key and
  * shard must be there, and the verification must be clean. The fixtures from {@code e4d6857} on have keyword
  * postings, and those from {@code bf7e083} on have conditional, versioned and refused writes and restores to replay.
+ *
+ * <p>The releases were stopped, or killed under load and during a log split. Only the backlog may be embedded, each release's
+ * export must import, and the backup of 0.2.0 must restore and continue.
  */
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY =

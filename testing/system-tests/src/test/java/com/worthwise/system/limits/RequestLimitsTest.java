@@ -44,7 +44,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Heavy workspaces send requests within the limits to real nodes with small heaps, beside a small workspace. */
+/**
+ * Heavy workspaces send concurrent requests with every field at its limit to real nodes with heaps of 512 MiB. No node may exit,
+ * every response must be whole, and a small workspace on the same shards may have no failed request. {@code -Dlimits.first_seed},
+ * {@code -Dlimits.seed_count} and {@code -Dlimits.nodes} select other seeds and roles.
+ */
 @Timeout(600)
 final class RequestLimitsTest {
     private static final String HEAVY = "/v1/workspaces/heavy";

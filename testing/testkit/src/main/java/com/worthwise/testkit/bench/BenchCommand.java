@@ -50,6 +50,14 @@ import picocli.CommandLine.Spec;
         },
         footer = """
 
+                With several generators, each owns whole workspaces and sends their share of --rate. All need
+                the same options, synchronized clocks, WORTHWISE_API_KEY, and access to every node's /metrics.
+                1. Run each with --url, --worker-index, --worker-count, --state-file and --load-only.
+                2. When all have loaded, run them with --start-time and --output instead of --load-only.
+                3. Combine the outputs with --merge.
+                Nothing else may write to a state file's workspaces. An interrupted run invalidates the file,
+                so load a new cluster or another --workspace-prefix.
+
                 The figures of a report:
                 - edits_per_core: acknowledged edits a second for each core that the nodes used, searches
                   included.

@@ -27,16 +27,35 @@ import picocli.CommandLine.Spec;
         description = "Run a failure scenario under checked load. Exits with 1 on any violation.",
         footer = """
 
-                The size at --scale 1, and the default scale:
-                - delete-during-backlog: 5 million chunks and 30 minutes; 0.04
-                - pause-and-replay: a pause of 40 s; 1
-                - random-faults: 25,000 writes/s; 0.02
-                - hot-split: 60 million chunks, at 2,000 writes/s; 0.01
-                - large-search: 60 million chunks, at 2,000 edits/s and 480 searches/s; 0.01
-                - fair-import: 1 million chunks; 0.2
-                - reembed: 2 million chunks; 0.05
-                - resize: 300,000 pages and 25,000 writes/s; 0.02. Bytes must balance only from scale 0.5.
-                - many-workspaces: 30 million workspaces; 0.01
+                delete-during-backlog (5 million chunks and 30 minutes; 0.04)
+                  The embedder stalls, patches overtake re-embeds, and a workspace is deleted. Its vectors
+                  must vanish, its backlog must not be embedded, and its disk space must return.
+                pause-and-replay (a pause of 40 s; 1)
+                  A node of each store pauses during compaction, and then receives old batches and
+                  embedding results.
+                random-faults (25,000 writes/s; 0.02)
+                  Nodes are killed, paused and cut off, and get empty and old disks, beside message
+                  faults, clock jumps, embedder faults and splits.
+                hot-split (60 million chunks, at 2,000 writes/s; 0.01)
+                  A workspace grows and is split repeatedly. Exact searches must not change, and no write
+                  may be refused.
+                large-search (60 million chunks, at 2,000 edits/s and 480 searches/s; 0.01)
+                  That workspace takes edits and searches. The report has their cost, latency and recall,
+                  also after half of the pages have new topics.
+                fair-import (1 million chunks; 0.2)
+                  An import saturates the embedder. Other workspaces' edits must be searchable within 5 s
+                  at p99.
+                reembed (2 million chunks; 0.05)
+                  The model changes during splits, kills and a pause. No write may get 429, edits must be
+                  searchable within 5 s at p99, and no old vector may stay on disk.
+                resize (300,000 pages and 25,000 writes/s; 0.02)
+                  The nodes double, the data balances to within a fifth of the mean, and the new nodes are
+                  drained. No write may fail. Bytes must balance only from scale 0.5.
+                many-workspaces (30 million workspaces; 0.01)
+                  The workspaces grow 100 times. The report has each role's CPU and memory before and
+                  after, idle and under load.
+
+                The parentheses give the size at --scale 1, and the default scale.
 
                 With --data-dir there are no network faults or clock jumps, and with --url no faults of
                 processes either. The object of --json has operation_count and violation_count.""")
