@@ -17,6 +17,9 @@ import java.util.TreeMap;
  *
  * <pre>node.memory = heap + overhead of the JVM + storage.memory + page cache</pre>
  *
+ * <p>Fragmentation, or replicas at 0.5 to 0.7 MiB each, can exceed the planned overhead. A node of 512 MiB has 48 MiB of caches, and
+ * peaked at 481 MiB. Thread pools use at most one core per 48 MiB, or 4 below 768 MiB.
+ *
  * @param settings a budget that is configured there keeps its value
  * @param offHeapBudgets those that the node's roles need
  * @param vectorOnly true if the node has no role but {@code vector}, so that it needs little besides its indexes
