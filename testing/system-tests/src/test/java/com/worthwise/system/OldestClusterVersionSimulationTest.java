@@ -41,8 +41,10 @@ class OldestClusterVersionSimulationTest {
 
     /** An earlier release ignores or refuses these, and this one accepts their absence. No replica applies them. */
     private static final Set<String> OPTIONAL_ADDITIONS = Set.of(
+            "HeartbeatRequest.admission_limit",
             "HeartbeatRequest.problems",
             "HeartbeatRequest.was_member",
+            "HeartbeatResponse.min_admission_limit",
             "Node.problems",
             "PartitionReplicaStatus.fenced_workspace_keys",
             "StoreReplicaStatus.feed_lag_millis",
