@@ -23,9 +23,10 @@ record PageChange(
 
     /**
      * @param sourceTimeMillis the time of the source's commit, or else the record's timestamp, or else null
-     * @param keyedByDocument the record's key has the document ID, so all records of its page are in one partition
+     * @param keyedByDocument all records of the page are in one partition, because the key has the document ID or there is no other
+     * @param movesPage the record has two changes
      */
-    record Origin(SinkRecord record, @Nullable Long sourceTimeMillis, boolean keyedByDocument) {}
+    record Origin(SinkRecord record, @Nullable Long sourceTimeMillis, boolean keyedByDocument, boolean movesPage) {}
 
     /** Returns the partition from which {@code record} was read, whatever a transformation made of it. */
     static TopicPartition getPartition(SinkRecord record) {
@@ -43,7 +44,7 @@ record PageChange(
         SinkRecord position =
                 new SinkRecord(partition.topic(), partition.partition(), null, null, null, null, getOffset());
         return new PageChange(
-                new Origin(position, origin.sourceTimeMillis(), origin.keyedByDocument()),
+                new Origin(position, origin.sourceTimeMillis(), origin.keyedByDocument(), origin.movesPage()),
                 page,
                 version,
                 List.of(),

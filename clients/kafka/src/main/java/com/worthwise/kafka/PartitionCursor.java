@@ -22,6 +22,9 @@ final class PartitionCursor {
     /** An interruption of any length can falsify only one of these. */
     private static final int END_PROBE_COUNT = 3;
 
+    /** A seek discards the fetched records, so it is slower than reading fewer than these. */
+    private static final long MIN_SKIP_COUNT = 1000;
+
     private enum Mode {
         READING,
         RELOADING,
@@ -122,6 +125,15 @@ final class PartitionCursor {
             awaitsSeek = false;
             seekOffset(nextOffset);
             finishExcursion(pollMillis);
+        }
+    }
+
+    /** Moves past the records before {@code offset}, which an earlier task has finished, if there are many. */
+    void skipRecords(long offset) {
+        if (isReading() && offset - nextOffset >= MIN_SKIP_COUNT) {
+            nextOffset = offset;
+            lastNewRecord = null;
+            seekOffset(offset);
         }
     }
 

@@ -28,6 +28,7 @@ final class PendingChange {
     final TopicPartition partition;
     final long offset;
     final @Nullable Long version;
+    final boolean movesPage;
     long sizeBytes;
 
     /** Null while it is evicted, in which case only the topic has it. */
@@ -60,6 +61,7 @@ final class PendingChange {
         partition = change.getPartition();
         offset = change.getOffset();
         version = change.version();
+        movesPage = change.origin().movesPage();
         sizeBytes = Row.estimateRecordBytes(change.origin().record());
         this.change = change;
         this.restriction = restriction;
@@ -76,6 +78,11 @@ final class PendingChange {
         return predecessors != null && (predecessors.morePublic() || error != null)
                 ? Math.min(offset, predecessors.offset())
                 : offset;
+    }
+
+    /** Returns true if the page is restricted, and a task that takes over needs no other record than this change's. */
+    boolean isResumableAlone() {
+        return key.kind() == Kind.PUT && restriction == null && !movesPage && getResumeOffset() == offset;
     }
 
     PageChange getChange() {

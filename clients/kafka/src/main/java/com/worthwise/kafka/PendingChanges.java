@@ -12,8 +12,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -165,6 +168,20 @@ final class PendingChanges {
 
     Map<TopicPartition, Long> findFirstOffsets() {
         return findFirstOffsets(changesByKey.values().stream(), PendingChange::getResumeOffset);
+    }
+
+    /** Returns the first offset in each partition from which a task that takes over must read every record. */
+    Map<TopicPartition, Long> findReplayOffsets() {
+        return findFirstOffsets(
+                changesByKey.values().stream().filter(pending -> !pending.isResumableAlone()),
+                PendingChange::getResumeOffset);
+    }
+
+    Map<TopicPartition, SortedSet<Long>> listOffsets() {
+        return changesByKey.values().stream()
+                .collect(Collectors.groupingBy(
+                        pending -> pending.partition,
+                        Collectors.mapping(pending -> pending.offset, Collectors.toCollection(TreeSet::new))));
     }
 
     /** Evicts the last changes of each queue that exceeds its share of {@code maxBytes}. A queue keeps one while memory allows. */

@@ -24,10 +24,13 @@ final class RecordMapper {
     }
 
     /** Throws {@link DataException} if the pages that {@code record} affects are unknown, so that none can be restricted. */
-    List<PageChange> mapRecord(SinkRecord record) {
+    List<PageChange> mapRecord(SinkRecord record, boolean isOnlyPartition) {
         Row value = Row.fromValue(record.value());
         Origin origin = new Origin(
-                record, findSourceTime(record, value), readKey(record).hasField(settings.documentField()));
+                record,
+                findSourceTime(record, value),
+                isOnlyPartition || readKey(record).hasField(settings.documentField()),
+                false);
         if (!settings.debezium()) {
             // ExtractNewRecordState turns a delete into the former row with this flag.
             boolean isFormerRow = "__deleted".equals(settings.deletedField())
@@ -54,7 +57,7 @@ final class RecordMapper {
 
     private List<PageChange> mapUpdate(Origin origin, Row before, Row after) {
         SinkRecord record = origin.record();
-        PageChange change = mapRow(origin, findPage(record, after), after, false, 0);
+        PageId page = findPage(record, after);
         PageId previousPage;
         try {
             previousPage = findPage(record, before);
@@ -64,9 +67,11 @@ final class RecordMapper {
                             + e.getMessage(),
                     e);
         }
-        return previousPage.equals(change.page())
-                ? List.of(change)
-                : List.of(mapRow(origin, previousPage, after, true, 0), change);
+        if (previousPage.equals(page)) {
+            return List.of(mapRow(origin, page, after, false, 0));
+        }
+        Origin move = new Origin(record, origin.sourceTimeMillis(), origin.keyedByDocument(), true);
+        return List.of(mapRow(move, previousPage, after, true, 0), mapRow(move, page, after, false, 0));
     }
 
     /** A record that Debezium repeats has a new timestamp, but its former {@code source.ts_ms}. */

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -29,18 +31,26 @@ final class SinkSession {
     /** @param maxPendingBytes see {@link PendingChanges} */
     record Environment(
             ChangeWriter.BatchSender sender,
+            BrokerOffsets broker,
             InstantSource wallClock,
             LongSupplier monotonicMillis,
             long maxPendingBytes) {}
 
     private final SinkSettings settings;
     private final SinkTaskContext context;
+    private final BrokerOffsets broker;
     private final LongSupplier monotonicMillis;
     private final RecordMapper mapper;
     private final PendingChanges pending;
     private final ReplayTracker replays;
     private final ChangeFeed feed;
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
+
+    /** From the committed offset of each partition that {@link #openPartitions} has checked. */
+    private final Map<TopicPartition, FinishedRanges> inheritedRanges = new HashMap<>();
+
+    /** Of the partitions that have no cursor yet. */
+    private final Map<TopicPartition, Long> committedOffsetsByPartition = new HashMap<>();
 
     /** The worker keeps a partition paused if it is assigned to this task again. */
     private final Set<TopicPartition> pausedPartitions = new HashSet<>();
@@ -53,6 +63,7 @@ final class SinkSession {
     SinkSession(SinkSettings settings, SinkTaskContext context, Environment environment) {
         this.settings = settings;
         this.context = context;
+        broker = environment.broker();
         monotonicMillis = environment.monotonicMillis();
         returnMillis = monotonicMillis.getAsLong();
         mapper = new RecordMapper(settings);
@@ -70,6 +81,7 @@ final class SinkSession {
     void putRecords(Collection<SinkRecord> records) {
         pollMillis += Math.max(0, monotonicMillis.getAsLong() - returnMillis);
         try {
+            openPartitions();
             acceptRecords(records);
             feed.retryChanges();
             feed.checkVersions(partition -> getCursor(partition).hasEnded());
@@ -88,13 +100,33 @@ final class SinkSession {
     Map<TopicPartition, OffsetAndMetadata> findCommittableOffsets(
             Map<TopicPartition, OffsetAndMetadata> workerOffsets) {
         Map<TopicPartition, Long> firstOffsets = pending.findFirstOffsets();
-        replays.findFirstOffsets().forEach((partition, offset) -> firstOffsets.merge(partition, offset, Math::min));
+        Map<TopicPartition, Long> replayOffsets = pending.findReplayOffsets();
+        replays.findFirstOffsets().forEach((partition, offset) -> {
+            firstOffsets.merge(partition, offset, Math::min);
+            replayOffsets.merge(partition, offset, Math::min);
+        });
+        Map<TopicPartition, SortedSet<Long>> pendingOffsets = pending.listOffsets();
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         workerOffsets.forEach((partition, workerOffset) -> {
             PartitionCursor cursor = cursors.get(partition);
             if (cursor != null) {
-                long offset = Math.min(cursor.getNextOffset(), firstOffsets.getOrDefault(partition, Long.MAX_VALUE));
-                offsets.put(partition, new OffsetAndMetadata(Math.min(offset, workerOffset.offset())));
+                long nextOffset = cursor.getNextOffset();
+                long offset = Math.min(firstOffsets.getOrDefault(partition, nextOffset), workerOffset.offset());
+                FinishedRanges ranges = FinishedRanges.fromWaitingOffsets(
+                        offset,
+                        replayOffsets.getOrDefault(partition, nextOffset),
+                        pendingOffsets.getOrDefault(partition, new TreeSet<>()));
+                if (!replayOffsets.containsKey(partition)) {
+                    ranges = ranges.appendRanges(getInheritedRanges(partition), nextOffset);
+                }
+                offsets.put(partition, new OffsetAndMetadata(offset, ranges.formatMetadata()));
+            } else if (committedOffsetsByPartition.containsKey(partition)) {
+                // The worker would commit this offset without its metadata.
+                offsets.put(
+                        partition,
+                        new OffsetAndMetadata(
+                                committedOffsetsByPartition.get(partition),
+                                getInheritedRanges(partition).formatMetadata()));
             }
         });
         return offsets;
@@ -102,9 +134,51 @@ final class SinkSession {
 
     /** Forgets {@code partition}, which its next task reads from the committed offset. */
     void removePartition(TopicPartition partition) {
+        inheritedRanges.remove(partition);
+        committedOffsetsByPartition.remove(partition);
         if (cursors.remove(partition) != null) {
             pending.removeChanges(entry -> entry.partition.equals(partition));
             replays.removePartition(partition);
+        }
+    }
+
+    /** Reads the committed offsets of the newly assigned partitions. */
+    private void openPartitions() {
+        Set<TopicPartition> partitions = new HashSet<>(context.assignment());
+        partitions.removeAll(inheritedRanges.keySet());
+        if (partitions.isEmpty()) {
+            return;
+        }
+        Map<TopicPartition, OffsetAndMetadata> committedOffsets = broker.readCommittedOffsets(partitions);
+        Map<TopicPartition, Long> startOffsets = broker.readStartOffsets(partitions);
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata committed = committedOffsets.get(partition);
+            FinishedRanges ranges = FinishedRanges.NONE;
+            if (committed != null) {
+                ranges = FinishedRanges.parseMetadata(committed.metadata());
+                checkRetention(
+                        partition, committed.offset(), Objects.requireNonNull(startOffsets.get(partition)), ranges);
+                committedOffsetsByPartition.put(partition, committed.offset());
+            }
+            inheritedRanges.put(partition, ranges);
+        }
+    }
+
+    /** Throws {@link ConnectException} if a page may be public because the records from {@code unreadOffset} have expired. */
+    private static void checkRetention(
+            TopicPartition partition, long unreadOffset, long startOffset, FinishedRanges ranges) {
+        if (startOffset > Math.max(unreadOffset, ranges.getEndOffset())) {
+            throw new ConnectException("retention has removed the unread records of partition=" + partition
+                    + " from offset=" + unreadOffset + " to " + startOffset
+                    + ", so restricted and deleted rows may be searchable; delete the connector's offsets,"
+                    + " publish the rows again, and delete the pages without a row");
+        }
+        if (startOffset > ranges.skipRanges(unreadOffset)) {
+            LOGGER.error(
+                    "retention has removed refused changes before partition={} offset={}."
+                            + " Their pages stay restricted until their rows change",
+                    partition,
+                    startOffset);
         }
     }
 
@@ -114,12 +188,18 @@ final class SinkSession {
         Map<TopicPartition, Long> lastOffsets = new HashMap<>();
         List<PageChange> changes = new ArrayList<>();
         List<String> unidentifiedRecords = new ArrayList<>();
+        Map<String, Integer> partitionCounts = new HashMap<>();
+        for (SinkRecord record : records) {
+            TopicPartition partition = PageChange.getPartition(record);
+            if (firstOffsets.putIfAbsent(partition, record.originalKafkaOffset()) == null) {
+                partitionCounts.computeIfAbsent(partition.topic(), broker::countPartitions);
+                checkFirstOffset(partition, record.originalKafkaOffset());
+            }
+        }
         for (SinkRecord record : records) {
             TopicPartition partition = PageChange.getPartition(record);
             long offset = record.originalKafkaOffset();
-            if (firstOffsets.putIfAbsent(partition, offset) == null) {
-                checkFirstOffset(partition, offset);
-            }
+            boolean isOnlyPartition = Objects.equals(partitionCounts.get(partition.topic()), 1);
             lastOffsets.put(partition, offset);
             try {
                 if (offset >= getCursor(partition).getNextOffset()) {
@@ -127,9 +207,11 @@ final class SinkSession {
                         throw new DataException(
                                 "the delete event before this tombstone is missing; the topic must not be compacted");
                     }
-                    changes.addAll(mapper.mapRecord(record));
+                    if (getInheritedRanges(partition).skipRanges(offset) == offset) {
+                        changes.addAll(mapper.mapRecord(record, isOnlyPartition));
+                    }
                 } else {
-                    mapper.mapRecord(record).forEach(pending::reloadChange);
+                    mapper.mapRecord(record, isOnlyPartition).forEach(pending::reloadChange);
                 }
             } catch (DataException e) {
                 unidentifiedRecords.add(PageChange.describeRecord(record) + ": " + e.getMessage());
@@ -151,10 +233,20 @@ final class SinkSession {
 
     /** Notices the records that the broker has removed, given the first {@code offset} of a batch. */
     private void checkFirstOffset(TopicPartition partition, long offset) {
-        if (cursors.containsKey(partition) && offset < getCursor(partition).getPosition()) {
+        PartitionCursor previous = cursors.get(partition);
+        long committedOffset = committedOffsetsByPartition.getOrDefault(partition, offset);
+        long unreadOffset = previous == null ? committedOffset : previous.getNextOffset();
+        if (offset < (previous == null ? committedOffset : previous.getPosition())) {
             LOGGER.warn("partition={} was truncated or recreated, and continues at offset={}", partition, offset);
             removePartition(partition);
+            inheritedRanges.put(partition, FinishedRanges.NONE);
+        } else if (offset > unreadOffset) {
+            // Transactions, compaction and filters leave gaps too.
+            long startOffset = Objects.requireNonNull(
+                    broker.readStartOffsets(Set.of(partition)).get(partition));
+            checkRetention(partition, unreadOffset, startOffset, getInheritedRanges(partition));
         }
+        committedOffsetsByPartition.remove(partition);
         PartitionCursor cursor =
                 cursors.computeIfAbsent(partition, _ -> new PartitionCursor(partition, context, offset));
         long seekOffset = cursor.findSeekOffset().orElse(offset);
@@ -173,6 +265,8 @@ final class SinkSession {
     }
 
     private void positionConsumer() {
+        cursors.forEach((partition, cursor) ->
+                cursor.skipRecords(getInheritedRanges(partition).skipRanges(cursor.getNextOffset())));
         boolean canReload = pending.canReloadChanges();
         cursors.values().forEach(cursor -> cursor.limitReload(canReload, monotonicMillis.getAsLong(), pollMillis));
         if (canReload && cursors.values().stream().anyMatch(cursor -> cursor.mayStartReload(pollMillis))) {
@@ -220,6 +314,10 @@ final class SinkSession {
         } else {
             reporter.report(record, failure);
         }
+    }
+
+    private FinishedRanges getInheritedRanges(TopicPartition partition) {
+        return inheritedRanges.getOrDefault(partition, FinishedRanges.NONE);
     }
 
     private PartitionCursor getCursor(TopicPartition partition) {

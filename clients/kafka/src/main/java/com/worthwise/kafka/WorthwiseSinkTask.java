@@ -46,6 +46,7 @@ public final class WorthwiseSinkTask extends SinkTask {
                 context,
                 adaptEnvironment.apply(new SinkSession.Environment(
                         client::tryWriteBatch,
+                        new WorkerConsumer(context),
                         InstantSource.system(),
                         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / taskCount)));

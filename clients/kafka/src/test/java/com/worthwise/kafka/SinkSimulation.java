@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,7 +73,7 @@ final class SinkSimulation implements AutoCloseable {
     private final long maxPendingBytes;
     private final Map<String, String> properties;
     private final String workspacePrefix = UUID.randomUUID().toString();
-    private final WorkerModel.Broker broker = new WorkerModel.Broker(new LinkedHashMap<>(), new HashMap<>());
+    private final WorkerModel.Broker broker = new WorkerModel.Broker(PARTITIONS);
     private final WorkerModel[] workers = new WorkerModel[WORKER_COUNT];
     private final Map<Integer, Map<String, Object>> rowsById = new HashMap<>();
     private final List<Event> events = new ArrayList<>();
@@ -105,7 +104,6 @@ final class SinkSimulation implements AutoCloseable {
                 "worthwise.version.field", "version",
                 "worthwise.readers.field", "readers");
         IntStream.range(0, 3).forEach(index -> client.createWorkspace(workspacePrefix + index));
-        PARTITIONS.forEach(partition -> broker.records().put(partition, new ArrayList<>()));
         Arrays.setAll(workers, _ -> startWorker());
         workers[0].assignPartitions(PARTITIONS.subList(0, 2));
         workers[1].assignPartitions(PARTITIONS.subList(2, 4));
@@ -176,6 +174,11 @@ final class SinkSimulation implements AutoCloseable {
     /** Publishes the last events again, as Debezium does after a restart. */
     void repeatEvents(int eventCount) {
         events.subList(Math.max(0, events.size() - eventCount), events.size()).forEach(this::appendRecord);
+    }
+
+    /** Lets retention remove every record so far. */
+    void expireRecords() {
+        broker.records().forEach((partition, records) -> broker.startOffsets().put(partition, (long) records.size()));
     }
 
     void setFault(int workspaceIndex, Fault fault) {
@@ -257,8 +260,7 @@ final class SinkSimulation implements AutoCloseable {
     void assertAllOffsetsAreCommitted() {
         Arrays.stream(workers).forEach(WorkerModel::commitOffsets);
         broker.records()
-                .forEach((partition, records) -> assertThat(
-                                broker.committedOffsets().getOrDefault(partition, 0L))
+                .forEach((partition, records) -> assertThat(broker.getCommittedOffset(partition))
                         .as("the committed offset of %s", partition)
                         .isEqualTo(records.size()));
     }
@@ -307,7 +309,11 @@ final class SinkSimulation implements AutoCloseable {
         return new WorkerModel(
                 broker,
                 new WorthwiseSinkTask(_ -> new SinkSession.Environment(
-                        this::sendBatch, () -> Instant.ofEpochMilli(nowMillis), () -> nowMillis, maxPendingBytes)),
+                        this::sendBatch,
+                        broker,
+                        () -> Instant.ofEpochMilli(nowMillis),
+                        () -> nowMillis,
+                        maxPendingBytes)),
                 properties);
     }
 

@@ -9,6 +9,7 @@ import com.worthwise.kafka.SinkSimulation.Fault;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.simulator.KnownFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Once the sink has caught up, every page equals its row. A page whose write is refused is no more public than its row, and delays no
@@ -330,6 +332,80 @@ class SinkSimulationTest {
             run.assertPagesEqualRows(0);
             run.assertAllOffsetsAreCommitted();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void expiryOfUnreadRecordsFailsTheTask(boolean restarts) {
+        try (SinkSimulation run = startRun(13, AMPLE_BYTES)) {
+            run.putRow(0, 0, PUBLIC);
+            run.pollWorkers(20);
+            run.getWorker(0).commitOffsets();
+            run.putRow(0, 0, ANN);
+            run.expireRecords();
+            if (restarts) {
+                run.crashWorker(0);
+            } else {
+                run.putRow(4, 0, PUBLIC);
+            }
+
+            assertThatThrownBy(() -> run.pollWorkers(20)).hasMessageContainingAll("retention", "offset=1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void quotaDelaysNoOtherWorkspaceAfterARestart(boolean expires) {
+        try (SinkSimulation run = startRun(14, AMPLE_BYTES)) {
+            writeBehindRefusedPuts(run, 1, 2000);
+            if (expires) {
+                run.expireRecords();
+            }
+
+            for (List<String> readers : List.of(ANN, BOB)) {
+                run.crashWorker(0);
+                run.putRow(4, 1, readers);
+                run.pollWorkers(20);
+                run.assertPagesEqualRows(1);
+                run.getWorker(0).commitOffsets();
+            }
+
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(40);
+            assertThat(run.listPages(0)).hasSize(expires ? 0 : 1);
+            run.assertAllOffsetsAreCommitted();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The metadata of an offset has about 500 ranges, and the next task reads every record after those",
+            withExceptions = KnownFailure.class)
+    void manyRefusedPutsDelayNoOtherWorkspaceAfterARestart() {
+        try (SinkSimulation run = startRun(15, AMPLE_BYTES)) {
+            writeBehindRefusedPuts(run, 600, 2000);
+
+            run.crashWorker(0);
+            run.putRow(4, 1, ANN);
+            // These suffice for the refused puts and the records between them.
+            run.pollWorkers(400);
+
+            List<String> readers = run.listPages(1).getFirst().readers();
+            KnownFailure.runAssertion(() -> assertThat(readers).isEqualTo(ANN));
+        }
+    }
+
+    /** Commits a partition in which row 4 follows each refused put, and then has {@code repeatCount} more records. */
+    private static void writeBehindRefusedPuts(SinkSimulation run, int putCount, int repeatCount) {
+        run.setFault(0, Fault.QUOTA);
+        for (int index = 0; index < putCount; index++) {
+            run.putRow(8 + 4 * index, 0, PUBLIC);
+            run.putRow(4, 1, PUBLIC);
+        }
+        IntStream.range(0, repeatCount).forEach(_ -> run.repeatEvents(1));
+        run.pollWorkers((2 * putCount + repeatCount) / 3);
+        run.assertPagesEqualRows(1);
+        run.getWorker(0).commitOffsets();
     }
 
     @Test

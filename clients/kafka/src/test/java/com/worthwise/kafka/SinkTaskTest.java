@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
@@ -13,6 +14,7 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.simulator.KnownFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that this test drives as a worker would, against a real cluster. */
 class SinkTaskTest {
@@ -62,6 +65,8 @@ class SinkTaskTest {
             "worthwise.version.field", "version",
             "worthwise.readers.field", "readers",
             "worthwise.attribute.fields", "status"));
+    private final WorkerModel.Broker broker =
+            new WorkerModel.Broker(List.of(PARTITION, new TopicPartition("pages", 1)));
     private Instant now = Instant.ofEpochSecond(1_000_000);
     private boolean hasDeadLetterQueue;
     private long nextOffset;
@@ -333,6 +338,48 @@ class SinkTaskTest {
     }
 
     @Test
+    void backwardDeleteWithAnotherKeyFailsTheTaskOfTheOnlyPartition() {
+        broker.records().keySet().retainAll(Set.of(PARTITION));
+
+        assertThatThrownBy(this::deleteRowOfARestoredDatabase).hasMessageContaining("went backwards");
+        assertThat(readPage().readers()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The delete equals that of a former row, whose successor another partition has delivered first",
+            withExceptions = KnownFailure.class)
+    void restoredDatabaseLeavesNoPageOfADeleteWithAnotherKey() {
+        Throwable failure = catchThrowable(this::deleteRowOfARestoredDatabase);
+
+        List<String> readers = readPage().readers();
+        KnownFailure.runAssertion(
+                () -> assertThat(failure != null || readers.isEmpty()).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "No record names a row that the restore has reverted", withExceptions = KnownFailure.class)
+    void restoredDatabaseIsNoticedWithoutAChangeOfARevertedRow() {
+        putRows(createRow(1, ANN), createRow(101, PUBLIC));
+        now = now.plusSeconds(60);
+
+        Throwable failure = catchThrowable(() -> {
+            putRows(replaceField(createRow(3, PUBLIC), "id", 8));
+            waitInEndedPartition(40);
+        });
+
+        KnownFailure.runAssertion(() -> assertThat(failure).isNotNull());
+    }
+
+    private void deleteRowOfARestoredDatabase() {
+        properties.put("worthwise.document.field", "slug");
+        putRows(replaceField(createRow(101, PUBLIC), "slug", "7"));
+        restartTask();
+        putRecords(List.of(createEvent("d", replaceField(createRow(1, PUBLIC), "slug", "7"), null)));
+        waitInEndedPartition(40);
+    }
+
+    @Test
     void skipsAnInvalidRecordWithoutTheWorkersTolerance() {
         properties.put("worthwise.skip.invalid", "true");
 
@@ -558,7 +605,7 @@ class SinkTaskTest {
             return CompletableFuture.completedFuture(null);
         };
         WorthwiseSinkTask started = new WorthwiseSinkTask(real -> new SinkSession.Environment(
-                real.sender(), () -> now, () -> now.toEpochMilli(), real.maxPendingBytes()));
+                real.sender(), broker, () -> now, () -> now.toEpochMilli(), real.maxPendingBytes()));
         started.initialize((SinkTaskContext) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (_, method, _) -> {
                     hasSeek |= method.getName().equals("offset");

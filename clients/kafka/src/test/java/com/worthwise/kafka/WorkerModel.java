@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +22,41 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
  * the refused batch but not its offsets, and a seek counts as a commit.
  */
 final class WorkerModel {
-    /** The records of each partition, by offset, and the offsets of the consumer group. */
-    record Broker(Map<TopicPartition, List<SinkRecord>> records, Map<TopicPartition, Long> committedOffsets) {}
+    /** The records of each partition, by offset, the first one that has not expired, and the offsets of the consumer group. */
+    record Broker(
+            Map<TopicPartition, List<SinkRecord>> records,
+            Map<TopicPartition, Long> startOffsets,
+            Map<TopicPartition, OffsetAndMetadata> committedOffsets)
+            implements BrokerOffsets {
+        Broker(List<TopicPartition> partitions) {
+            this(new LinkedHashMap<>(), new HashMap<>(), new HashMap<>());
+            for (TopicPartition partition : partitions) {
+                records.put(partition, new ArrayList<>());
+                startOffsets.put(partition, 0L);
+            }
+        }
+
+        long getCommittedOffset(TopicPartition partition) {
+            return committedOffsets
+                    .getOrDefault(partition, new OffsetAndMetadata(0))
+                    .offset();
+        }
+
+        @Override
+        public Map<TopicPartition, OffsetAndMetadata> readCommittedOffsets(Set<TopicPartition> partitions) {
+            return Map.copyOf(committedOffsets);
+        }
+
+        @Override
+        public Map<TopicPartition, Long> readStartOffsets(Set<TopicPartition> partitions) {
+            return Map.copyOf(startOffsets);
+        }
+
+        @Override
+        public int countPartitions(String topic) {
+            return records.size();
+        }
+    }
 
     private final Broker broker;
     private final SinkTask task;
@@ -30,7 +64,7 @@ final class WorkerModel {
     private final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
     private final Map<TopicPartition, Long> batchOffsets = new HashMap<>();
     private final Map<TopicPartition, Long> currentOffsets = new HashMap<>();
-    private final Map<TopicPartition, Long> lastCommittedOffsets = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> lastCommittedOffsets = new HashMap<>();
     private final Set<TopicPartition> pausedByTask = new HashSet<>();
     private final List<SinkRecord> batch = new ArrayList<>();
     private boolean commitRequested;
@@ -62,7 +96,8 @@ final class WorkerModel {
             for (TopicPartition partition : broker.records().keySet()) {
                 if (positions.containsKey(partition) && !pausedByTask.contains(partition) && random.nextInt(4) > 0) {
                     List<SinkRecord> records = broker.records().get(partition);
-                    int start = Math.toIntExact(positions.get(partition));
+                    int start = Math.toIntExact(Math.max(
+                            positions.get(partition), broker.startOffsets().get(partition)));
                     int end = Math.min(records.size(), start + maxRecordCount);
                     if (end > start) {
                         batch.addAll(records.subList(start, end));
@@ -89,10 +124,10 @@ final class WorkerModel {
 
     void assignPartitions(Collection<TopicPartition> partitions) {
         for (TopicPartition partition : partitions) {
-            long offset = broker.committedOffsets().getOrDefault(partition, 0L);
+            long offset = broker.getCommittedOffset(partition);
             positions.put(partition, offset);
             currentOffsets.put(partition, offset);
-            lastCommittedOffsets.put(partition, offset);
+            lastCommittedOffsets.put(partition, new OffsetAndMetadata(offset));
         }
         pausedByTask.retainAll(positions.keySet());
         task.open(partitions);
@@ -119,7 +154,7 @@ final class WorkerModel {
     private void applySeeks() {
         positions.putAll(seekOffsets);
         currentOffsets.putAll(seekOffsets);
-        lastCommittedOffsets.putAll(seekOffsets);
+        seekOffsets.forEach((partition, offset) -> lastCommittedOffsets.put(partition, new OffsetAndMetadata(offset)));
         seekOffsets.clear();
     }
 
@@ -129,9 +164,9 @@ final class WorkerModel {
         Map<TopicPartition, OffsetAndMetadata> provided = task.preCommit(offered);
         boolean changed = false;
         for (TopicPartition partition : provided.keySet()) {
-            long offset = provided.get(partition).offset();
-            if (offset <= currentOffsets.get(partition)) {
-                changed |= lastCommittedOffsets.put(partition, offset) != offset;
+            OffsetAndMetadata offset = provided.get(partition);
+            if (offset.offset() <= currentOffsets.get(partition)) {
+                changed |= !offset.equals(lastCommittedOffsets.put(partition, offset));
             }
         }
         if (changed) {

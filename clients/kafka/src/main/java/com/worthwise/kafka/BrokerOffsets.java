@@ -1,0 +1,17 @@
+package com.worthwise.kafka;
+
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** What the broker knows of a task's partitions. Each method can throw {@code RetriableException}. */
+interface BrokerOffsets {
+    /** The result omits the partitions that have no committed offset. */
+    Map<TopicPartition, OffsetAndMetadata> readCommittedOffsets(Set<TopicPartition> partitions);
+
+    /** Returns the first offset of each partition that retention has not removed. */
+    Map<TopicPartition, Long> readStartOffsets(Set<TopicPartition> partitions);
+
+    int countPartitions(String topic);
+}
