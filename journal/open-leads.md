@@ -57,6 +57,4 @@ Independent testers (models) left these without a script.
 - A backward clock step about as long as an earlier outage may shift `restore --at`.
 - `backup verify` skips `witness/`.
 - `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
-- The TypeScript client drops `NaN` and `Infinity` attributes, and a fractional `timeout_ms` gives 503 after 29 s. Python's records turn `-0` into `0`.
-- Behind nginx with a path prefix, deleting the ID `x/../keep` deletes `keep`.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.

@@ -7,8 +7,11 @@
 **Cause.** The delete of an absent document must leave a tombstone, for a put that arrives late. That tombstone created the workspace, and the two operations only checked that it existed.
 
 **Fix.** `worthwise delete` fails for a document that was never written, unless it has a condition. The two operations get 404 for a workspace that has only tombstones of documents that it never had: those have no readers, so no format changed.
-The HTTP API still deletes blindly. So a mistyped document ID in an existing workspace, or the deletion of a whole mistyped workspace, is caught only by the command.
+From cluster version 5, a workspace's row records that its deletion was its first change, which gives 404 too.
 
-**Test.** `UnknownWorkspaceTest.deleteOfAMistypedIdFailsAndWritesNothing` and `commandFailsForAWorkspaceThatOnlyADeleteHasCreated`.
+**Open.** Over HTTP, a mistyped document ID in an existing workspace is not caught. Refusing the erasure for any tombstone of a page that was never put would refuse most feeds, whose deletes can overtake or
+replace a put, and the request names no page to check. `verifyFailsAfterTheDeleteOfAMistypedPage` is expected to fail.
+
+**Test.** `UnknownWorkspaceTest.deleteOfAMistypedIdFailsAndWritesNothing` and `commandFailsForAWorkspaceThatOnly*`.
 
 **Cost.** The command reads the document first, and sends a search if it is absent. If either fails, it deletes after its retry timeout.

@@ -10,4 +10,4 @@
 
 **Test:** `SinkSimulationTest.limitOfOneWorkspaceDelaysNoOtherAndNoDelete` and `taskWithoutMemory*`.
 
-**Cost:** Up to three eighths of the worker's heap for a connector. A waiting change holds back its partition's committed offset, so a restart or rebalance replays from there.
+**Cost:** Up to three eighths of the worker's heap for a connector. A waiting change holds back its partition's committed offset, so a restart or rebalance [replayed from there](sink-replays-behind-a-refused-put.md).

@@ -17,6 +17,7 @@ class Request:
     if_match: str | None
     max_overwritten_version: str | None
     body: bytes
+    sent_path: str | None
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -25,7 +26,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def handle_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         bound = self.headers.get("Worthwise-Max-Overwritten-Version")
-        self.server.requests.append(Request(f"{self.command} {self.path}", self.headers.get("If-Match"), bound, body))
+        line, sent_path = f"{self.command} {self.path}", self.headers.get("Worthwise-Path")
+        self.server.requests.append(Request(line, self.headers.get("If-Match"), bound, body, sent_path))
         reply = self.server.replies.pop(0) if self.server.replies else "disconnect"
         if reply == "drip":
             self.send_endless_body()

@@ -97,8 +97,16 @@ def test_refuses_an_id_that_would_address_the_workspace(start_gateway, create_cl
     assert gateway.requests == []
 
 
+def test_names_a_path_that_a_proxy_could_resolve(start_gateway, create_client):
+    gateway = start_gateway(ACK)
+
+    create_client(gateway.url).delete_document("w", "x/../keep", source_version=1)
+
+    assert gateway.requests[0].sent_path == "/v1/workspaces/w/documents/x%2F..%2Fkeep"
+
+
 def test_numbers_are_never_rounded(start_gateway):
-    attributes = b'{"id":12345678901234567890,"size":1e5,"long":0.12345678901234567890123,"half":0.5}'
+    attributes = b'{"id":12345678901234567890,"size":1e5,"long":0.12345678901234567890123,"half":0.5,"zero":-0}'
     record = b'{"document_id":"d","attributes":%b}' % attributes
     listing = {"status": 200, "body": b'{"records":[%b],"next_cursor":null}' % record}
     gateway = start_gateway(listing, create_batch_ack(1), {"status": 200, "body": record})

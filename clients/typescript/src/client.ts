@@ -123,7 +123,7 @@ export class WorthwiseClient {
       effect: "read",
       body: encodeJson(request),
       headers: encodeTrace(trace),
-      serverWaitMs: request.timeout_ms,
+      serverWaitMs: Math.max(0, request.timeout_ms ?? 0),
     });
     const requestId = headers.get("X-Request-Id");
     if (requestId !== null) response.request_id = requestId;

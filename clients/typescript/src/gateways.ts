@@ -285,12 +285,16 @@ export class GatewayPool {
     const headers: Record<string, string> = { ...request.headers, Authorization: `Bearer ${this.#options.apiKey}` };
     if (request.body !== undefined) headers["Content-Type"] = "application/json";
     if (request.ifVersion !== undefined) headers["If-Match"] = `"${request.ifVersion}"`;
+    // With this header, a gateway refuses a path in which a proxy has resolved an ID such as "x/../keep".
+    const path = request.path.replace(/\?.*/, "");
+    if (path.includes("%2F")) headers["Worthwise-Path"] = path;
     const response = await fetch(url + request.path, {
       method: request.method,
       headers,
       body: request.body,
       redirect: "manual",
-      signal: AbortSignal.timeout(timeoutMs),
+      // It throws for a fraction, and expires at once above 32 bits.
+      signal: AbortSignal.timeout(Math.min(Math.ceil(timeoutMs), 2 ** 31 - 1)),
     });
     // A gateway that is stopping closes its connections.
     if (response.headers.get("Connection") === "close") this.#avoidGateway(url);

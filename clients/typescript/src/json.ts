@@ -17,14 +17,26 @@ export function decodeJson<T>(text: string, keepsNotation = false): T {
   return JSON.parse(text.replace(ATTRIBUTES_FIELD, (field) => field.replace(STRING_OR_NUMBER, quoteIfInexact)));
 }
 
-/** Encodes a request or an operation, with each NumberLiteral among its attributes and conditions as a number. */
+/**
+ * Encodes a request or an operation, with each NumberLiteral among its attributes and conditions as a number. Throws a RangeError
+ * for NaN and the infinities, which JSON.stringify would make null, so that the gateway would drop the attribute.
+ */
 export function encodeJson(fields: object): string {
+  requireFiniteNumbers(fields, "");
   // Value by value, because an attribute can itself have the name "number_literal".
   return encodeObject(fields, (value, name) =>
     (name === "attributes" || name === "filter") && JSON.stringify(value)?.includes('{"number_literal":')
       ? encodeObject(value as object, (entry) => JSON.stringify(entry)?.replace(ENCODED_LITERAL, "$1"))
       : JSON.stringify(value),
   );
+}
+
+function requireFiniteNumbers(value: unknown, name: string): void {
+  if (typeof value === "number" && !Number.isFinite(value)) {
+    throw new RangeError(`the number ${value} in the field ${JSON.stringify(name)} is not finite`);
+  }
+  if (typeof value !== "object" || value === null) return;
+  for (const [key, member] of Object.entries(value)) requireFiniteNumbers(member, Array.isArray(value) ? name : key);
 }
 
 function encodeObject(fields: object, encodeValue: (value: unknown, name: string) => string | undefined): string {

@@ -31,6 +31,28 @@ test("retries a refusal after Retry-After", async (context) => {
   );
 });
 
+test("names a path that a proxy could resolve", async (context) => {
+  const { client, requests } = await startGateway(context, [ACK]);
+  await client.deleteDocument("w", "x/../keep", { source_version: 1 });
+  assert.equal(requests[0]?.sentPath, "/v1/workspaces/w/documents/x%2F..%2Fkeep");
+});
+
+test("refuses a number that is not finite", async (context) => {
+  const { client, requests } = await startGateway(context, []);
+  await assert.rejects(client.putDocument("w", "d", { text: "", attributes: { size: NaN } }), /"size" is not finite/);
+  await assert.rejects(client.searchWorkspace("w", { query: "q", filter: { size: { lt: Infinity } } }), RangeError);
+  const results = await client.writeBatch([{ ...createPut("d"), attributes: { size: -Infinity } } as WriteOperation]);
+  assert.deepEqual([results[0]?.status, requests.length], [400, 0]);
+});
+
+test("leaves an invalid timeout_ms to the gateway", async (context) => {
+  const refusal = { status: 400, body: createProblem(400) };
+  const { client } = await startGateway(context, [refusal, refusal, refusal]);
+  for (const timeout_ms of [0.5, -60_000, 2 ** 40]) {
+    await assert.rejects(client.searchWorkspace("w", { query: "q", timeout_ms }), /code_400/);
+  }
+});
+
 test("does not resend a setting that a late attempt could undo", async (context) => {
   const { client } = await startGateway(context, [{ status: 502, body: {} }, { status: 502, body: {} }, ACK]);
   await assert.rejects(client.admin.putLimits("w", { max_chunks: 1 }), /outcome_unknown/);

@@ -9,13 +9,21 @@ export type Reply =
   { status: number; body: object; content_type?: string; retryAfter?: string } | "disconnect" | "stall";
 
 export async function startGateway(context: TestContext, replies: Reply[]) {
-  const requests: { method?: string; path?: string; ifMatch?: string; bound?: string; body: string }[] = [];
+  const requests: {
+    method?: string;
+    path?: string;
+    ifMatch?: string;
+    bound?: string;
+    sentPath?: string;
+    body: string;
+  }[] = [];
   const server = createServer(async (request, response) => {
     requests.push({
       method: request.method,
       path: request.url,
       ifMatch: request.headers["if-match"],
       bound: request.headers["worthwise-max-overwritten-version"]?.toString(),
+      sentPath: request.headers["worthwise-path"]?.toString(),
       body: await text(request),
     });
     const reply = replies.shift() ?? "disconnect";

@@ -175,6 +175,9 @@ class GatewayPool:
         headers = dict(request.headers)
         if request.body is not None:
             headers["Content-Type"] = "application/json"
+        # With this header, a gateway refuses a path in which a proxy has resolved an ID such as "x/../keep".
+        if "%2F" in (path := request.target.partition("?")[0]):
+            headers["Worthwise-Path"] = path
         if request.if_version is not None:
             headers["If-Match"] = f'"{request.if_version}"'
         try:

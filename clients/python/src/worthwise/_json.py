@@ -28,7 +28,10 @@ def decode_json(body: bytes, keep_notation: bool = False) -> Any:
         exact = repr(number) == literal or (not keep_notation and Decimal(repr(number)) == Decimal(literal))
         return number if exact else NumberLiteral(literal)
 
-    return json.loads(body, parse_float=parse_float)
+    def parse_int(literal: str) -> int | NumberLiteral:
+        return NumberLiteral(literal) if literal == "-0" else int(literal)
+
+    return json.loads(body, parse_float=parse_float, parse_int=parse_int if keep_notation else None)
 
 
 def encode_json(value: object) -> bytes:

@@ -211,6 +211,11 @@ final class GatewayPool implements AutoCloseable {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(gatewayUrl + request.path()))
                 .timeout(timeout)
                 .header("Authorization", authorization);
+        // With this header, a gateway refuses a path in which a proxy has resolved an ID such as "x/../keep".
+        String path = request.path().split("\\?", 2)[0];
+        if (path.contains("%2F") || path.contains("/.")) {
+            builder.header("Worthwise-Path", path);
+        }
         if (request.ifVersion() != null) {
             builder.header("If-Match", "\"" + request.ifVersion() + "\"");
         }

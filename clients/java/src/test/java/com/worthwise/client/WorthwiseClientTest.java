@@ -75,6 +75,20 @@ final class WorthwiseClientTest {
         server.stop(0);
     }
 
+    @Test
+    void namesAPathThatAProxyCouldResolve() {
+        List<String> sentPaths = new CopyOnWriteArrayList<>();
+        server.createContext("/v1/workspaces/w", exchange -> {
+            sentPaths.add(exchange.getRequestHeaders().getFirst("Worthwise-Path"));
+            handleRequest(exchange);
+        });
+        replies.add(ACK);
+
+        client.writeDocument(WriteOperation.delete("w", "x/../keep").withSourceVersion(1));
+
+        assertThat(sentPaths).containsExactly("/v1/workspaces/w/documents/x%2F..%2Fkeep");
+    }
+
     @ParameterizedTest
     @MethodSource("listRetryCases")
     void passesRetryCase(JsonNode retryCase) {

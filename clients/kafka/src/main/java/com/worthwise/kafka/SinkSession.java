@@ -111,10 +111,11 @@ final class SinkSession {
             PartitionCursor cursor = cursors.get(partition);
             if (cursor != null) {
                 long nextOffset = cursor.getNextOffset();
-                long offset = Math.min(firstOffsets.getOrDefault(partition, nextOffset), workerOffset.offset());
+                long offset = Math.min(
+                        Math.min(nextOffset, firstOffsets.getOrDefault(partition, nextOffset)), workerOffset.offset());
                 FinishedRanges ranges = FinishedRanges.fromWaitingOffsets(
                         offset,
-                        replayOffsets.getOrDefault(partition, nextOffset),
+                        Math.min(nextOffset, replayOffsets.getOrDefault(partition, nextOffset)),
                         pendingOffsets.getOrDefault(partition, new TreeSet<>()));
                 if (!replayOffsets.containsKey(partition)) {
                     ranges = ranges.appendRanges(getInheritedRanges(partition), nextOffset);

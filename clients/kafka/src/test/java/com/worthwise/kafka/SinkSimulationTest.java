@@ -409,6 +409,22 @@ class SinkSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Each waiting page takes memory, and a task without memory reads no record",
+            withExceptions = KnownFailure.class)
+    void rateLimitDelaysNoOtherWorkspaceOfATaskWithoutMemory() {
+        try (SinkSimulation run = startRun(16, SCARCE_BYTES)) {
+            run.setFault(0, Fault.RATE_LIMIT);
+            IntStream.range(0, 300).forEach(id -> run.putRow(id, 0, PUBLIC));
+            run.putRow(300, 1, PUBLIC);
+            run.pollWorkers(60);
+
+            int pageCount = run.listPages(1).size();
+            KnownFailure.runAssertion(() -> assertThat(pageCount).isOne());
+        }
+    }
+
+    @Test
     void taskWithoutMemoryWaitsForARateButFailsForAQuota() {
         try (SinkSimulation run = startRun(3, SCARCE_BYTES)) {
             run.setFault(0, Fault.RATE_LIMIT);

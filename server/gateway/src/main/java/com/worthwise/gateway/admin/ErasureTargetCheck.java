@@ -23,7 +23,7 @@ final class ErasureTargetCheck {
         this.reader = reader;
     }
 
-    /** Fails with 404 unless the workspace was created, had a document or was deleted. The empty key means all, and passes. */
+    /** Fails with 404 unless the workspace was created or had a document. The empty key means all, and passes. */
     CompletableFuture<ByteString> requireWrittenWorkspace(ByteString workspaceKey) {
         if (workspaceKey.isEmpty()) {
             return CompletableFuture.completedFuture(workspaceKey);
@@ -33,6 +33,9 @@ final class ErasureTargetCheck {
                     WorkspaceState workspace = check.getWorkspace();
                     if (workspace.getLatestVersion() == 0) {
                         throw createNotFound(workspaceKey, "does not exist");
+                    }
+                    if (workspace.getOnlyDeleted()) {
+                        throw createNotFound(workspaceKey, "was deleted, but never written. Check the ID, or omit it");
                     }
                     return workspace.getDocumentCount() > 0 || workspace.getDeletedVersion() > 0
                             ? CompletableFuture.completedFuture(workspaceKey)

@@ -25,6 +25,9 @@ public final class ApiRequest {
     /** It is a header because a gateway of release 0.2.0 ignores an unknown one, so clients can send it to any release. */
     private static final AsciiString MAX_OVERWRITTEN_VERSION = AsciiString.cached("Worthwise-Max-Overwritten-Version");
 
+    /** The path as the client sent it. A proxy that decodes {@code %2F} and resolves {@code ..} makes an ID address another one. */
+    private static final AsciiString SENT_PATH = AsciiString.cached("Worthwise-Path");
+
     /** An {@link AsciiString} caches its hash, whereas a header lookup hashes a String each time. */
     private static final AsciiString IF_MATCH_NAME = AsciiString.cached(IF_MATCH);
 
@@ -56,6 +59,10 @@ public final class ApiRequest {
             }
         }
         int queryStart = request.uri().indexOf('?');
+        String sentPath = request.headers().get(SENT_PATH);
+        if (sentPath != null) {
+            requireSentPath(queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart), sentPath);
+        }
         if (queryStart >= 0) {
             parseQuery(request.uri().substring(queryStart + 1), acceptedInputs);
         }
@@ -163,6 +170,19 @@ public final class ApiRequest {
                 throw JsonInput.createUnknownFieldError(name);
             });
         }
+    }
+
+    private static void requireSentPath(String path, String sentPath) {
+        if (!decodeSegments(path).equals(decodeSegments(sentPath))) {
+            throw ApiException.ofInvalidRequest("a proxy has changed the path " + ApiException.quoteInput(sentPath)
+                    + " to " + ApiException.quoteInput(path) + "; it must pass %2F on without decoding it");
+        }
+    }
+
+    private static List<String> decodeSegments(String path) {
+        return Stream.of(path.split("/", -1))
+                .map(segment -> decodeComponent(segment, "the path"))
+                .toList();
     }
 
     private void parseQuery(String query, List<String> acceptedInputs) {

@@ -8,7 +8,8 @@ package com.worthwise.log.evaluation;
  * @param countsRestrictions false if a change leaves the workspace's number of restricted documents unknown
  * @param refusesAmbiguousReopening false if the acknowledged version of a deletion always reopens the workspace
  * @param lowersSources false if an overwriting restore of equal content keeps higher source versions
- * @param recordsOverwrites false if a row records neither its overwriting restores nor the source version of a restriction
+ * @param recordsOverwrites false if rows omit the fields of cluster version 5: overwriting restores, the source version of a
+ *     restriction, and that a workspace was deleted without a write
  */
 public record RuleSet(
         boolean ordersFields,

@@ -105,7 +105,11 @@ public final class WorkspaceWrites {
             return Decision.createResult(Outcome.VERSION_MISMATCH, row.getLatestVersion());
         }
         if (!deleted || WorkspaceDeletions.replacesDeletion(row, operation.getDeleteWorkspace())) {
+            boolean unwritten = rules.recordsOverwrites()
+                    && row.getLatestVersion() == 0
+                    && operation.getDeleteWorkspace().getExportedVersion() == 0;
             applyDeletion(operation.getDeleteWorkspace());
+            row = row.toBuilder().setDeletedUnwritten(unwritten).build();
         }
         return createDeletionResult(
                 Outcome.APPLIED,
@@ -130,6 +134,7 @@ public final class WorkspaceWrites {
                 .setLatestVersion(lastVersion)
                 .setDeletedVersion(lastVersion)
                 .setDeletedLogTimeMillis(logTimeMillis)
+                .clearDeletedUnwritten()
                 .clearDocumentCount()
                 .clearChunkCount()
                 .setRestrictedCount(0)

@@ -185,6 +185,7 @@ public final class Changes {
         return WorkspaceState.newBuilder()
                 .setLatestVersion(row.getLatestVersion())
                 .setDeleted(isDeleted(row))
+                .setOnlyDeleted(isDeleted(row) && row.getDeletedUnwritten())
                 .setDeletedVersion(WorkspaceDeletions.getPublicVersion(row))
                 .setDeletedTimeMillis(row.getDeletedTimeMillis())
                 .setDocumentCount(row.getDocumentCount())

@@ -347,6 +347,26 @@ class DocumentApiTest {
         assertThat(unusual.searchAllChunks().listHitValues("document_id")).containsExactlyInAnyOrderElementsOf(ids);
     }
 
+    @Test
+    void refusesAPathThatAProxyHasResolved() {
+        workspace.putText("keep", "text");
+        String sentPath = workspace.getPath() + "/documents/x%2F..%2Fkeep";
+
+        for (String path : List.of(workspace.getDocumentPath("keep"), workspace.getPath())) {
+            client.sendRequest("DELETE", path, new byte[0], "Worthwise-Path", sentPath)
+                    .requireProblem(400, "invalid_request");
+        }
+        client.sendRequest(
+                        "DELETE",
+                        sentPath.replace("%2F", "%2f") + "?source_version=1",
+                        new byte[0],
+                        "Worthwise-Path",
+                        sentPath)
+                .requireSuccess();
+
+        workspace.getDocument("keep").requireSuccess();
+    }
+
     private Reply deleteWithSourceVersion(long sourceVersion) {
         return client.sendRequest("DELETE", workspace.getDocumentPath("page") + "?source_version=" + sourceVersion);
     }

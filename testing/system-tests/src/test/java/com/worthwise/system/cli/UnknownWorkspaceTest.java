@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.DocumentWrite;
 import com.worthwise.launcher.LocalCluster;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.system.ClusterExtension;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands with which an operator erases a workspace, given an ID that was never written. */
 @ExtendWith(ClusterExtension.class)
@@ -68,6 +70,32 @@ final class UnknownWorkspaceTest {
         client.putDocument(workspaceId, "notes", DocumentWrite.ofText("private"));
         client.deleteDocument(workspaceId, "notes");
         runCommand(command).requireOutput();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"compact", "verify"})
+    void commandFailsForAWorkspaceThatOnlyItsDeletionHasCreated(String command) {
+        long deletedVersion = client.deleteWorkspace(workspaceId).version();
+
+        assertThat(runCommand(command).errors()).contains("was deleted, but never written");
+
+        client.reopenWorkspace(workspaceId, deletedVersion);
+        client.putDocument(workspaceId, "notes", DocumentWrite.ofText("private"));
+        client.deleteWorkspace(workspaceId);
+        runCommand("verify").requireOutput();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A delete of an absent page must succeed, to refuse a late put, and an erasure names no page",
+            withExceptions = KnownFailure.class)
+    void verifyFailsAfterTheDeleteOfAMistypedPage() {
+        client.putDocument(workspaceId, "notes", DocumentWrite.ofText("private"));
+        client.deleteDocument(workspaceId, "ntoes");
+
+        int exitCode = runCommand("verify").exitCode();
+
+        KnownFailure.runAssertion(() -> assertThat(exitCode).isOne());
     }
 
     @ParameterizedTest
