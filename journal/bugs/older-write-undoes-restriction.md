@@ -6,8 +6,11 @@
 
 **Cause:** A `restrict` stored no source version, and the sink's [fences](../kafka-sink.md#fences) exclude only the earlier writes that the task has seen.
 
-**Fix:** The row remembers the source version and the readers of its latest restriction, and narrows the readers of each older write by them. An absent page gets a tombstone for that. A fence for every refused record would
+**Fix:** The row remembers the source version of its latest restriction and the readers that all have allowed, and narrows the readers of each older write by them. An absent page gets a tombstone for that. A fence for every refused record would
 have needed no format, but leaves a restricted page without any reader while its edit waits. A restriction with `if_version` stores nothing: `import` sends that, and so does the sink for a record from before a restore, whose version the source may use again.
+
+**What failed:** A second tester (a model) found three gaps in the first version. An older restore, which `import` sends, made the page public and removed the limit; it now gets 409. A second restriction replaced the first
+one's readers. The repeat of a narrowed put got 409, because its readers differed from the row's. See `RestoreApiTest.olderRestore*` and `olderWriteKeeps*`.
 
 **Test:** `SinkTaskTest.olderRecordUndoesNoRestrictionOfAnInvalidOne` and `RestoreApiTest.restrictionNarrowsTheReadersOfAnOlderWrite`.
 

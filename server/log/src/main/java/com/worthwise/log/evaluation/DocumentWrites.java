@@ -48,7 +48,7 @@ public final class DocumentWrites {
         // A document that was never put has no readers to narrow, so it gets those of the limit.
         this.operation = operation.hasRestriction() && (newLimit == null || previous.hasReaders())
                 ? ReaderRestrictions.narrowPatch(operation, previous)
-                : operation;
+                : ReaderRestrictions.limitWrite(operation, previous);
     }
 
     Decision evaluateOperation() {
@@ -90,6 +90,9 @@ public final class DocumentWrites {
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
+        if (result == null && ReaderRestrictions.exceedsLimit(operation, previous)) {
+            result = Decision.createResult(Outcome.STALE_SOURCE_VERSION, 0);
+        }
         if (result != null) {
             return new Decision.Unchanged(addStoredState(result));
         }
@@ -206,8 +209,10 @@ public final class DocumentWrites {
         applyFields(operation, fields, row);
         if (newLimit != null) {
             row.setReaderLimit(newLimit);
-        } else if (row.hasReaderLimit() && fields.contains(Field.READERS)) {
-            ReaderRestrictions.applyLimit(operation, row);
+        } else if (fields.contains(Field.READERS)
+                && !operation.hasRestriction()
+                && !ReaderRestrictions.precedesLimit(operation, previous)) {
+            row.clearReaderLimit();
         }
         if (operation.hasRestore()) {
             DocumentRestore.completeRow(operation, previous, row);

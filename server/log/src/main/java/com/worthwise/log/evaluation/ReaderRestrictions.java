@@ -6,6 +6,8 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.LostSources;
 import com.worthwise.log.rows.SourceOrder;
 import com.worthwise.log.rows.SourceOrder.Field;
+import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
@@ -38,35 +40,65 @@ final class ReaderRestrictions {
     }
 
     /**
-     * Returns what {@code stored} must remember of {@code operation}, so that an older write cannot undo it, or null. A restriction
-     * with {@code if_version} concerns only that version.
+     * Returns what {@code stored} must remember after {@code operation}, so that an older write undoes no restriction, or null if
+     * that does not change. A restriction with {@code if_version} concerns only that version.
      */
     static @Nullable ReaderLimit createLimit(WriteOperation operation, DocumentRow stored) {
         Restriction restriction = operation.getRestriction();
         StringList readers = operation.getPatch().getReaders();
-        return restriction.hasSourceVersion()
-                        && !operation.hasIfVersion()
-                        && !isPublic(readers)
-                        && !LostSources.hasLostSources(stored)
-                        && restriction.getSourceVersion() > SourceOrder.getSourceVersion(stored, Field.READERS)
-                        && (!stored.hasReaderLimit()
-                                || restriction.getSourceVersion()
-                                        > stored.getReaderLimit().getSourceVersion())
-                ? ReaderLimit.newBuilder()
-                        .setSourceVersion(restriction.getSourceVersion())
-                        .setReaders(readers)
-                        .build()
-                : null;
+        if (!restriction.hasSourceVersion()
+                || operation.hasIfVersion()
+                || isPublic(readers)
+                || LostSources.hasLostSources(stored)
+                || restriction.getSourceVersion() <= SourceOrder.getSourceVersion(stored, Field.READERS)) {
+            return null;
+        }
+        ReaderLimit earlier = stored.getReaderLimit();
+        ReaderLimit limit = ReaderLimit.newBuilder()
+                .setSourceVersion(Math.max(restriction.getSourceVersion(), earlier.getSourceVersion()))
+                .setReaders(stored.hasReaderLimit() ? narrowReaders(earlier.getReaders(), readers) : readers)
+                .build();
+        return stored.hasReaderLimit() && limit.equals(earlier) ? null : limit;
     }
 
-    /** Narrows the readers that {@code operation} has set in {@code row} if it is older than the row's limit, or else removes that. */
-    static void applyLimit(WriteOperation operation, DocumentRow.Builder row) {
-        ReaderLimit limit = row.getReaderLimit();
-        if (operation.hasSourceVersion() && operation.getSourceVersion() < limit.getSourceVersion()) {
-            row.setReaders(narrowReaders(row.getReaders(), limit.getReaders()));
-        } else if (!operation.hasRestriction()) {
-            row.clearReaderLimit();
+    /** Returns {@code operation} with the readers that it sets in {@code stored}. A restore is never narrowed. */
+    static WriteOperation limitWrite(WriteOperation operation, DocumentRow stored) {
+        if (operation.hasRestore() || !precedesLimit(operation, stored)) {
+            return operation;
         }
+        StringList allowed = stored.getReaderLimit().getReaders();
+        WriteOperation.Builder limited = operation.toBuilder();
+        if (operation.getPut().hasReaders()) {
+            limited.getPutBuilder().setReaders(narrowReaders(operation.getPut().getReaders(), allowed));
+        } else if (operation.getPatch().hasReaders()) {
+            limited.getPatchBuilder()
+                    .setReaders(narrowReaders(operation.getPatch().getReaders(), allowed));
+        }
+        return limited.build();
+    }
+
+    /** Returns true if {@code operation} is a restore that would undo a later restriction of {@code stored}. */
+    static boolean exceedsLimit(WriteOperation operation, DocumentRow stored) {
+        PutDocument record =
+                operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
+        return operation.hasRestore()
+                && record.hasReaders()
+                && precedesLimit(operation, stored)
+                && !narrowReaders(record.getReaders(), stored.getReaderLimit().getReaders())
+                        .equals(record.getReaders());
+    }
+
+    /** A write without a source version, and an overwriting restore, follow every restriction. */
+    static boolean precedesLimit(WriteOperation operation, DocumentRow stored) {
+        if (!stored.hasReaderLimit()) {
+            return false;
+        }
+        long limitVersion = stored.getReaderLimit().getSourceVersion();
+        Restore restore = operation.getRestore();
+        return restore.getSourcesCount() > 0
+                ? !restore.getOverwrite()
+                        && restore.getSources(Field.READERS.ordinal()).getSourceVersion() < limitVersion
+                : operation.hasSourceVersion() && operation.getSourceVersion() < limitVersion;
     }
 
     /** Returns {@code workspace}, with a count of 0 if it was never written. */

@@ -156,6 +156,33 @@ class RestoreApiTest {
     }
 
     @Test
+    void olderWriteKeepsEveryRestrictionAndStaysRepeatable() {
+        writePage("restrict", "'source_version': 5, 'readers': ['ann']", 200);
+        writePage("restrict", "'source_version': 9, 'readers': ['ann', 'bob']", 200);
+        String put = "'text': 'one', 'source_version': 2, 'readers': ['*']";
+
+        long version = writePage("put", put, 200).required("version").asLong();
+
+        assertField("readers", "['ann']");
+        assertThat(writePage("put", put, 200).required("version").asLong()).isEqualTo(version);
+    }
+
+    @Test
+    void olderRestoreUndoesNoRestrictionUnlessItOverwrites() {
+        writePage("put", "'text': 'one', 'source_version': 1, 'readers': ['*']", 200);
+        writePage("restrict", "'source_version': 5, 'readers': ['ann']", 200);
+
+        writePage("restore", "'text': 'two', 'source_version': 2, 'readers': ['*']", 409);
+        writePage("restore", "'text': 'two', 'source_version': 2, 'readers': ['ann']", 200);
+        writePage("put", "'text': 'three', 'source_version': 3, 'readers': ['*']", 200);
+        assertField("readers", "['ann']");
+
+        writePage("restore", "'text': 'two', 'source_version': 2, 'readers': ['*'], 'overwrite': true", 200);
+        writePage("put", "'text': 'three', 'source_version': 3, 'readers': ['bob']", 200);
+        assertField("readers", "['bob']");
+    }
+
+    @Test
     void restrictionOfAnAbsentDocumentReturnsAnExistingVersion() {
         long version = workspace.putText("other", "one");
 
