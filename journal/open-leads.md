@@ -8,6 +8,8 @@ been shown are in the [README](../README.md#known-issues).
 - After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
+- In the simulator, a controller with only two voters stayed without a leader after one of them was emptied. That voter had joined as a learner, and only a leader can create its replica again. Nothing was lost.
+- In the simulator, a split of a vector shard during a restore embedded its chunks again. By reading, its new replicas do not get the loaded vectors.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
 
@@ -53,8 +55,7 @@ been shown are in the [README](../README.md#known-issues).
 Independent testers (models) left these without a script.
 
 - A rolling restart briefly showed `backup_failing`. The alerts wait longer.
-- A single node without its write-ahead log continues from its checkpoint after `recover --accept-data-loss`, although its backup is newer, and then backs that state up.
-- A backward clock step about as long as an earlier outage may shift `restore --at`.
+- A backward clock step about as long as an earlier outage shifts `restore --at`, by reading. It is left because the manifests are then the same as after a restart with a wrong clock and its correction, where the shift is right.
 - `backup verify` skips `witness/`.
 - `compact` gives 404 for a workspace that was created by `PUT` and has only the delete of an absent page.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.

@@ -19,7 +19,7 @@ A chain records the ID that assigned its version, and is continued only if the l
 
 The Raft term cannot serve as the ID, because a rewound group reaches the same terms again.
 
-**Test.** `RewoundClusterBackupTest`, whose case with one document and a second restart was expected to fail.
+**Test.** `RewoundClusterBackupTest`, whose case with one document and a second restart was expected to fail. On three real nodes, that case restored the discarded pages before the fix, and none after it.
 
 **Cost.** 6 bytes for an entry, and up to about 150 in each write batch. A chain that has missed 16 leaderships with writes gets a new full copy.
 It needs cluster version 5: until `upgrade finalize`, a rewind goes unnoticed as it does in 0.2.0. The chains of vectors are continued, so a restore can embed the chunks of the reused versions again.

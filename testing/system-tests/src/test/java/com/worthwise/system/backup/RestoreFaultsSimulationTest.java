@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
 import com.worthwise.simulator.SimulatedObjectStore;
@@ -39,6 +40,8 @@ class RestoreFaultsSimulationTest {
     private static final int TRIAL_WORKSPACE_COUNT = 30;
     private static final int LARGE_PAGE_COUNT = 100;
     private static final Duration SHORT_RETENTION = Duration.ofMinutes(8);
+    private static final SimulatedObjectStore.Faults RESTORE_BUCKET_FAULTS =
+            new SimulatedObjectStore.Faults(0.05, Duration.ofSeconds(1), false);
     private static final List<FaultKind> RESTORE_FAULT_KINDS = List.of(
             FaultKind.KILL,
             FaultKind.KILL_ALL,
@@ -131,7 +134,7 @@ class RestoreFaultsSimulationTest {
                 "raft.max_retained_bytes",
                 "1MiB",
                 "copy.max_bytes_per_second",
-                "1MiB");
+                "512KiB");
         if (current != null) {
             created.cluster.adoptWallClock(current.cluster);
         }
@@ -237,12 +240,15 @@ class RestoreFaultsSimulationTest {
 
     /** A fault can fail a restore, and then the same request must continue it. */
     private void runRestore(BackupCluster target, RestoreRequest request) {
-        bucket.setFaults(new SimulatedObjectStore.Faults(0.05, Duration.ofSeconds(1), false));
+        bucket.setFaults(RESTORE_BUCKET_FAULTS);
         String operationId = target.startOperation("restores", request);
         if (request.workspaceId() == null) {
             boolean awaitsLoad = random.nextInt(3) > 0;
             target.waitForOperation(
                     operationId, operation -> !awaitsLoad || operation.detail().contains("loading"));
+            if (awaitsLoad && random.nextInt(3) > 0) {
+                emptyFollowerDuringLoad(target);
+            }
         }
         injectFaults(target, RESTORE_FAULT_KINDS, 10);
         Operation operation = target.waitForOperation(operationId, _ -> false).orElseThrow();
@@ -251,6 +257,33 @@ class RestoreFaultsSimulationTest {
             logEvent(target.restoreBackup(request));
         }
         target.operator.waitUntilHealthy();
+    }
+
+    /** A follower that has only restarted reads the leader's write-ahead log, but an empty one copies the partly loaded state. */
+    private void emptyFollowerDuringLoad(BackupCluster target) {
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
+        ClusterStatus.Shard partition = target
+                .operator
+                .waitForValue("the status", BackupCluster.TIMEOUT, () -> target.operator.findStatus("large"))
+                .shards()
+                .stream()
+                .filter(shard -> shard.store().equals("log"))
+                .findFirst()
+                .orElseThrow();
+        String name = partition.replicas().stream()
+                .map(ClusterStatus.Replica::node)
+                .filter(node -> !node.equals(partition.leader()))
+                .findFirst()
+                .orElseThrow();
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            target.cluster.killNode(name);
+            target.cluster.emptyDisk(name);
+            target.cluster.waitFor(Duration.ofMillis(random.nextInt(5000)));
+            logEvent("emptied " + name);
+            target.cluster.startNode(name);
+            target.cluster.waitFor(Duration.ofMillis(random.nextInt(5000, 15_000)));
+        }
+        bucket.setFaults(RESTORE_BUCKET_FAULTS);
     }
 
     private void requireContent(BackupCluster restored, KnownPoint point) {

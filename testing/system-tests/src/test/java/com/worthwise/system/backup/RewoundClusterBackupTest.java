@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ForceRecoveryRequest;
+import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
+import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk of a cluster is restored from a copy, so that it assigns versions again which its backup already has. */
 class RewoundClusterBackupTest {
@@ -48,6 +56,41 @@ class RewoundClusterBackupTest {
         source.flushBackup();
 
         assertThat(countStoredBytes() - storedBytes).isLessThan(storedBytes / 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A forced recovery reads the backup only for a partition without any replica",
+            withExceptions = KnownFailure.class)
+    void soleNodeWithoutItsWalContinuesFromItsNewerBackup() {
+        SimulatedObjectStore soleBucket = new SimulatedObjectStore();
+        BackupCluster sole =
+                new BackupCluster(1, "all=1", soleBucket, "backup.url", URL, "log.initial_partition_count", "1");
+        sole.putDocument("notes", "page", Map.of("text", "checkpointed"));
+        sole.requireOutcome("succeeded", "compactions", Map.of());
+        String address = SimulatedCluster.getAddress("node-1");
+        sole.cluster.getSimulation().getDisk(address).disableRandomFlush("raft/state/1");
+        sole.putDocument("notes", "page", Map.of("text", "backed up"));
+        String time = sole.flushBackup();
+        sole.cluster.killNode("node-1");
+        SimulatedNode process = sole.cluster.getSimulation().startNode(address, Settings.DEFAULTS);
+        List.of("raft/wal", "raft/wal-manifest").forEach(process.getDisk()::deletePath);
+        process.kill();
+        sole.cluster.startNode("node-1");
+        sole.cluster.waitFor(Duration.ofSeconds(10));
+
+        for (long groupId = 0; groupId <= 1; groupId++) {
+            sole.cluster.callNode(
+                    "node-1",
+                    LogMethods.FORCE_RECOVERY,
+                    ForceRecoveryRequest.newBuilder().setPartitionId(groupId).build());
+            sole.cluster.waitFor(Duration.ofSeconds(20));
+        }
+
+        String recoveredText = sole.readText("notes", "page");
+        sole.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        assertThat(sole.readText("notes", "page")).isEqualTo("backed up");
+        KnownFailure.runAssertion(() -> assertThat(recoveredText).isEqualTo("backed up"));
     }
 
     private long countStoredBytes() {
