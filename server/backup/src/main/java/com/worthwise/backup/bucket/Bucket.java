@@ -127,6 +127,23 @@ public record Bucket(URI url, ObjectStore store, Tasks tasks, Executor executor,
                 ObjectCodec.encodeObject(ObjectCodec.FORMAT_VERSION, record.toByteString()));
     }
 
+    /** Records that a running node has read the claim of {@code timelineId}, in an empty data object that retention deletes. */
+    public CompletableFuture<?> acknowledgeClaim(long timelineId) {
+        return createObject(
+                getAcknowledgmentName(timelineId),
+                ObjectCodec.encodeObject(ObjectCodec.FORMAT_VERSION, ByteString.EMPTY));
+    }
+
+    public CompletableFuture<Boolean> isClaimAcknowledged(long timelineId) {
+        return callStore(() -> store.hasObject(getAcknowledgmentName(timelineId)));
+    }
+
+    private static String getAcknowledgmentName(long timelineId) {
+        return ObjectNames.getDataName(ObjectReference.newBuilder()
+                .setObjectId(timelineId & Long.MAX_VALUE)
+                .build());
+    }
+
     /** Returns the default instance if there is no witness record. */
     public CompletableFuture<WitnessRecord> readNewestWitness() {
         return findNewestSequence(ObjectNames.WITNESS_PREFIX)

@@ -33,6 +33,9 @@ final class BackupTakeOver {
     private static final long SILENCE_TIMEOUT_MILLIS =
             WitnessMonitor.LEASE.plusSeconds(5).toMillis();
 
+    /** Is added once a node of the former cluster has acknowledged the claim. It exceeds the timeout of a request to the bucket. */
+    private static final long HAND_OVER_TIMEOUT_MILLIS = Duration.ofMinutes(2).toMillis();
+
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final NodeContext node;
@@ -41,6 +44,8 @@ final class BackupTakeOver {
     private long formerTimelineId;
     private BackupManifest observed = BackupManifest.getDefaultInstance();
     private long deadlineMillis;
+    private boolean claimAcknowledged;
+    private boolean missedHandOver;
 
     /**
      * @param startSequence that of the newest manifest at the start of a resumed operation, or 0 for a new one
@@ -154,20 +159,41 @@ final class BackupTakeOver {
     /** Returns true while the former cluster can be serving, or is writing manifests that lack some of its writes. */
     private CompletableFuture<Boolean> pollFormerCluster(boolean awaitsLastWrites) {
         long startMillis = getNowMillis();
-        return RestorePoints.requireNewest(bucket).thenCompose(newest -> {
-            if (awaitsLastWrites && newest.getSequence() != observed.getSequence()) {
-                deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
-                cluster.status()
-                        .setDetail("waiting until the former cluster has backed up its last writes. If `backup status`"
-                                + " is failing there, stop that cluster to continue without them");
-            }
-            observed = newest;
-            boolean stopped = newest.getSuccessorTimelineId()
-                    == node.timeline().getBucketTimeline().getTimelineId();
-            return stopped || startMillis >= deadlineMillis
-                    ? CompletableFuture.completedFuture(false)
-                    : cluster.tasks().waitFor(POLL_INTERVAL);
-        });
+        long ownTimelineId = node.timeline().getBucketTimeline().getTimelineId();
+        return (awaitsLastWrites && !claimAcknowledged
+                        ? bucket.isClaimAcknowledged(ownTimelineId)
+                        : CompletableFuture.completedFuture(claimAcknowledged))
+                .thenCompose(acknowledged -> {
+                    claimAcknowledged = acknowledged;
+                    return RestorePoints.requireNewest(bucket);
+                })
+                .thenCompose(newest -> {
+                    boolean advanced = awaitsLastWrites && newest.getSequence() != observed.getSequence();
+                    if (advanced) {
+                        deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
+                    }
+                    if (advanced || claimAcknowledged) {
+                        cluster.status()
+                                .setDetail(
+                                        "waiting until the former cluster has backed up its last writes. If `backup status`"
+                                                + " is failing there, stop that cluster to continue without them");
+                    }
+                    observed = newest;
+                    boolean stopped = newest.getSuccessorTimelineId() == ownTimelineId;
+                    boolean timedOut =
+                            startMillis >= deadlineMillis + (claimAcknowledged ? HAND_OVER_TIMEOUT_MILLIS : 0);
+                    missedHandOver = claimAcknowledged && timedOut && !stopped;
+                    return stopped || timedOut
+                            ? CompletableFuture.completedFuture(false)
+                            : cluster.tasks().waitFor(POLL_INTERVAL);
+                });
+    }
+
+    /** Returns a sentence for the result of the restore, or an empty string. */
+    String describeMissedHandOver() {
+        return missedHandOver
+                ? ". The former cluster was running, but has not backed up its last writes, which stay on its disks"
+                : "";
     }
 
     private CompletableFuture<?> startTimeline(WitnessRecord witness, BackupManifest newest) {

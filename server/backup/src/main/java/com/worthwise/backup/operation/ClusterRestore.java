@@ -93,6 +93,7 @@ final class ClusterRestore {
                                         + String.join(", ", revivedWorkspaceIds))
                         + revivalWarning
                         + keyWarning
+                        + takeOver.describeMissedHandOver()
                         + (request.getSkipVectors() ? "" : new ModelRestore(cluster, point).describeUnfinishedChange())
                         + createLoader().describeFences());
     }

@@ -46,6 +46,7 @@ public final class WitnessMonitor {
     private boolean writing;
     private int waitedPollCount;
     private long successfulReadCount;
+    private long acknowledgedSequence;
 
     /** True from a take-over's claim for this node's timeline until the next change of that timeline. */
     private boolean takingOver;
@@ -149,10 +150,25 @@ public final class WitnessMonitor {
                     compareTimelines();
                     leaseEndMillis = Math.max(leaseEndMillis, startMillis + LEASE.toMillis());
                     firstRead.complete(record);
+                    acknowledgeClaim();
                     if (!writing) {
                         createNextRecord().ifPresentOrElse(this::writeRecord, () -> writeFailure = "");
                     }
                 });
+    }
+
+    /** Tells a take-over that this cluster still runs, so that it waits longer for the last manifest. */
+    private void acknowledgeClaim() {
+        if (newest.getTakeOver()
+                && newest.getSequence() != acknowledgedSequence
+                && Timelines.supersedes(newest.getTimeline(), timeline.getBucketTimeline())) {
+            acknowledgedSequence = newest.getSequence();
+            bucket.acknowledgeClaim(newest.getTimeline().getTimelineId()).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    acknowledgedSequence = 0;
+                }
+            });
+        }
     }
 
     private void recordReadFailure(String cause) {

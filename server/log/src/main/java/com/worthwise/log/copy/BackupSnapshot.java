@@ -7,7 +7,7 @@ import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
-import com.worthwise.log.state.VersionWriters;
+import com.worthwise.log.rows.VersionWriters;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.backup.BackupReplica;

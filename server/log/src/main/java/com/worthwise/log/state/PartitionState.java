@@ -18,6 +18,7 @@ import com.worthwise.log.rows.Changes;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
+import com.worthwise.log.rows.VersionWriters;
 import com.worthwise.log.versionmap.VersionCheck;
 import com.worthwise.log.versionmap.VersionMap;
 import com.worthwise.protocol.PartitionEpochs;

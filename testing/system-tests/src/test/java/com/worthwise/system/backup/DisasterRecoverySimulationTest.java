@@ -99,6 +99,24 @@ class DisasterRecoverySimulationTest {
                 .containsAll(acknowledgedIds);
     }
 
+    @ParameterizedTest(name = "silent for {0} s")
+    @ValueSource(ints = {40, 1000})
+    void takeOverWaitsForARunningClusterWhoseManifestIsLate(int silentSeconds) {
+        source.putDocument("notes", "page", Map.of("text", "last"));
+        List<String> logNames = source.cluster.listNodes("log");
+        logNames.forEach(source.cluster::pauseNode);
+        source.cluster
+                .getSimulation()
+                .schedule(Duration.ofSeconds(silentSeconds), () -> logNames.forEach(source.cluster::resumeNode));
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        target.runAlongside(source);
+
+        String detail = target.restoreBackup(TAKE_OVER);
+
+        assertThat(target.readText("notes", "page")).isEqualTo(silentSeconds == 40 ? "last" : "restricted");
+        assertThat(detail.contains("has not backed up its last writes")).isEqualTo(silentSeconds != 40);
+    }
+
     @ParameterizedTest(name = "paused {0}")
     @ValueSource(booleans = {false, true})
     void formerClusterRefusesWritesAfterARestartOrAPause(boolean paused) {

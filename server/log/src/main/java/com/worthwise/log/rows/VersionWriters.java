@@ -1,4 +1,4 @@
-package com.worthwise.log.state;
+package com.worthwise.log.rows;
 
 import com.worthwise.log.message.PositionRow;
 
@@ -23,7 +23,7 @@ public final class VersionWriters {
     }
 
     /** Returns {@code position} with {@code writerId} as the writer of the following versions, unless that is 0. */
-    static PositionRow recordWriter(PositionRow position, int writerId) {
+    public static PositionRow recordWriter(PositionRow position, int writerId) {
         int count = position.getWriterIdsCount();
         if (writerId == 0 || (count > 0 && position.getWriterIds(count - 1) == writerId)) {
             return position;
