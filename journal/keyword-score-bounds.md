@@ -53,4 +53,4 @@ The same method at `2d9effa4`, with one run for each row. In `keyword`, every fa
 | First used now: the documentation of Django, SciPy, pandas, LibreOffice, Boost, Git and Debian, FOLDOC, and Go's source, with 910 queries | 247,438 | 0.987 |
 | The same, in two vector shards and two text shards | 247,438 | 0.971 |
 
-The two former queries below 0.5 were not kept, so they remain untraced.
+At `25cc0285`, the first row had 0.988. The two former queries below 0.5 were not kept, so they remain untraced.

@@ -26,6 +26,8 @@ A preloaded library advanced the nodes' clocks by an hour for each hourly check.
 | The other model, with each of the two | 503 and no stored vector. Behind a cache of the reference text, the hourly check found it | The same |
 | `reembed`, through three splits, two kills, a restart, and a kill and a restart of all nodes | 1,164 complete searches had every chunk of their page, and `verify` was clean | 875 had, and `verify` was clean |
 
+A repeat from 0.2.0 to `25cc0285` passed too. So did the hourly check of a cluster that ran for 62 minutes with its real clock.
+
 ## The current run
 
 `RealEmbedderTest` runs the quantized all-MiniLM-L6-v2 (384 dimensions) behind a server that requires a key, with three nodes. The

@@ -11,9 +11,9 @@ other workspaces got 503, because that delay exceeds their timeout.
 queries in a second. The limit lasts 20 s, and twice as long at each repetition, up to 320 s.
 
 **The first refusals.** The queries that met the first `Retry-After`, and the one after each end of the limit, still waited for their timeout and got 503. But that delay assumes
-that the load continues. While the limit is active, such a query is now admitted again like a new one, after half of its remaining time, and at most twice. One of the flood gets 429.
+that the load continues. While the limit is active, such a query is now admitted again, without counting against its workspace, after half of its remaining time, and at most twice. One of the flood gets 429.
 
-**Test.** `QueryEmbedderLoadTest.floodAtARateLimited*` allows no failure of another workspace in 70 s. On a real node, 4 of 260 searches of another workspace failed before, and none afterwards.
+**Test.** `QueryEmbedderLoadTest.floodAtARateLimited*` allows no failure of another workspace in 70 s. On a real node, 4 of 260 searches of another workspace failed before, and none in two runs afterwards. That server counts inputs, so the [check of each request](unchecked-vectors-of-another-model.md) halved the flood's successes.
 
 **Cost.** Up to two calls for a query before the time that the server has asked for.
 

@@ -32,6 +32,16 @@ public interface Embedder {
         return false;
     }
 
+    /** Returns true if a call now would not be compared with the model of the stored vectors, because none is known. */
+    default boolean skipsModelCheck() {
+        return false;
+    }
+
+    /** Makes the check that an earlier call has skipped, once stored chunks were found. Fails only with {@code MODEL_MISMATCH}. */
+    default CompletableFuture<?> checkModelLate() {
+        return CompletableFuture.completedFuture(true);
+    }
+
     String getModel();
 
     int getDimensions();

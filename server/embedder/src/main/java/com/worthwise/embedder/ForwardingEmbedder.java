@@ -34,6 +34,16 @@ public abstract class ForwardingEmbedder implements Embedder {
     }
 
     @Override
+    public boolean skipsModelCheck() {
+        return delegate.skipsModelCheck();
+    }
+
+    @Override
+    public CompletableFuture<?> checkModelLate() {
+        return delegate.checkModelLate();
+    }
+
+    @Override
     public String getModel() {
         return delegate.getModel();
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,12 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     /** Every call is checked for this long after a mismatch, because a load balancer may still have both models. */
     private static final long MISMATCH_PROBATION_MILLIS = 600_000;
 
+    /** Searches ask the controller for the first record only this long, because a cluster may never get one. */
+    private static final long LATE_REFRESH_PERIOD_MILLIS = 10_000;
+
+    /** Searches must continue without the controller. */
+    private static final Duration LATE_REFRESH_TIMEOUT = Duration.ofMillis(250);
+
     /** How the reference text is sent. Each successful request with it leads to {@code COMBINED}. */
     private enum ReferenceMode {
         /** In the request of the caller's texts. */
@@ -58,6 +65,7 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     private final boolean embedsDocuments;
     private final long callCheckIntervalMillis;
     private final long idleCheckIntervalMillis;
+    private final AtomicLong lateRefreshEndMillis = new AtomicLong(Long.MAX_VALUE);
 
     private volatile StoredSample.Source sampleSource = StoredSample.Source.NONE;
     private volatile ReferenceMode mode = ReferenceMode.COMBINED;
@@ -177,6 +185,25 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         return combinable && mode == ReferenceMode.COMBINED
                 ? embedWithReference(texts, traceHeaders)
                 : embedThenCheck(texts, traceHeaders, checkDue);
+    }
+
+    @Override
+    public boolean skipsModelCheck() {
+        return !embedsDocuments && registry.findRecord() == null;
+    }
+
+    /** The record precedes the first stored vector, so the controller has it unless the server refuses the reference text. */
+    @Override
+    public CompletableFuture<?> checkModelLate() {
+        lateRefreshEndMillis.compareAndSet(Long.MAX_VALUE, getNowMillis() + LATE_REFRESH_PERIOD_MILLIS);
+        CompletableFuture<?> refresh = registry.findRecord() == null && getNowMillis() < lateRefreshEndMillis.get()
+                ? CompletableFuture.anyOf(
+                        registry.refreshRecord(), Futures.createDelay(environment.getTimer(), LATE_REFRESH_TIMEOUT))
+                : CompletableFuture.completedFuture(true);
+        return refresh.thenCompose(_ -> registry.findRecord() == null
+                        ? CompletableFuture.<@Nullable Void>completedFuture(null)
+                        : checkReference())
+                .handle((_, _) -> releaseVectors(List.of()));
     }
 
     @Override

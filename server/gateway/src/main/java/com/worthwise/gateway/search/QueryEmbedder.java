@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,9 @@ final class QueryEmbedder {
 
     /** Each is sent after half of the remaining time. */
     private static final int MAX_EARLY_RETRY_COUNT = 2;
+
+    /** A search that has used up its timeout still gets this time for the late check of its model. */
+    private static final long MIN_LATE_CHECK_MILLIS = 500;
 
     private static final int REFUSAL_ROUND_COUNT = 4;
 
@@ -158,6 +162,32 @@ final class QueryEmbedder {
         });
         requestFlush();
         return query.vector;
+    }
+
+    /**
+     * Runs {@code search}, which embeds its query here. If this node knew no model to compare that with, the result is returned only
+     * after a check, because the cluster can have stored its first vectors meanwhile.
+     */
+    CompletableFuture<SearchResult> runWithModelCheck(
+            Supplier<CompletableFuture<SearchResult>> search, long deadlineMillis) {
+        if (!embedder.skipsModelCheck()) {
+            return search.get();
+        }
+        return search.get()
+                .thenCompose(result -> result.hits().isEmpty()
+                        ? CompletableFuture.completedFuture(result)
+                        : checkModelLate(deadlineMillis).thenApply(_ -> result));
+    }
+
+    private CompletableFuture<?> checkModelLate(long deadlineMillis) {
+        return Futures.failAfterTimeout(
+                embedder.checkModelLate()
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new ApiException(
+                                ErrorCode.UNAVAILABLE,
+                                String.valueOf(Futures.unwrapFailure(failure).getMessage())))),
+                timer,
+                Duration.ofMillis(Math.max(MIN_LATE_CHECK_MILLIS, deadlineMillis - clock.getMonotonicMillis())),
+                () -> new ApiException(ErrorCode.UNAVAILABLE, "the embedder did not answer the check of its model"));
     }
 
     synchronized int countThrottledWorkspaces() {

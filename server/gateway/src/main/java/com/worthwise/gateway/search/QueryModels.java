@@ -73,25 +73,24 @@ final class QueryModels implements ControllerLink.Participant {
     }
 
     /** Runs {@code search} once {@code query} has the model of its workspace. A keyword search has none. */
-    <T> CompletableFuture<T> runWithModel(
-            SearchQuery query, ByteString workspaceKey, long deadlineMillis, Supplier<CompletableFuture<T>> search) {
+    CompletableFuture<SearchResult> runWithModel(
+            SearchQuery query,
+            ByteString workspaceKey,
+            long deadlineMillis,
+            Supplier<CompletableFuture<SearchResult>> search) {
         if (query.getMode() == SearchMode.KEYWORD) {
             return search.get();
         }
         PartitionRoute route = context.router().findRoute(workspaceKey);
         PartitionDescriptor cached = route == null ? null : route.getDescriptor();
         Model model = cached == null ? null : findUsableModel(query, cached);
-        CompletableFuture<T> result;
+        CompletableFuture<SearchResult> result;
         if (model != null) {
-            query.setModel(model);
-            result = search.get();
+            result = runSearch(query, model, deadlineMillis, search);
         } else {
             result = ShardPlan.runWithPlan(
                             context, workspaceKey, deadlineMillis, plan -> resolveModel(query, plan, deadlineMillis))
-                    .thenCompose(resolved -> {
-                        query.setModel(resolved);
-                        return search.get();
-                    });
+                    .thenCompose(resolved -> runSearch(query, resolved, deadlineMillis, search));
         }
         return result.exceptionallyCompose(failure -> {
             boolean switched = isMismatch(failure) && query.getModel() != null;
@@ -120,6 +119,14 @@ final class QueryModels implements ControllerLink.Participant {
                     .filter(route -> route.getDescriptor() != null)
                     .forEach(context.router()::refreshDescriptor);
         }
+    }
+
+    private static CompletableFuture<SearchResult> runSearch(
+            SearchQuery query, Model model, long deadlineMillis, Supplier<CompletableFuture<SearchResult>> search) {
+        query.setModel(model);
+        return query.getVector() == null
+                ? model.queryEmbedder().runWithModelCheck(search, deadlineMillis)
+                : search.get();
     }
 
     private @Nullable Model findUsableModel(SearchQuery query, PartitionDescriptor partition) {

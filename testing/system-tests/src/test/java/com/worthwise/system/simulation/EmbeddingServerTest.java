@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,32 @@ class EmbeddingServerTest {
                     .isGreaterThan(0.98);
         }
         assertThat(runVerification().isSucceeded()).isTrue();
+    }
+
+    /** The gateway embeds the query before it knows of the record, which the first reference vector creates. */
+    @ParameterizedTest
+    @ValueSource(strings = {"vector", "hybrid"})
+    void firstSearchOfAClusterIsRefusedIfItsQueryHadAnotherModel(String mode) {
+        AtomicBoolean recorded = new AtomicBoolean();
+        transformInputs(
+                input -> input.equals("review budget") || (input.contains("ferries") && recorded.getAndSet(true))
+                        ? new StringBuilder(input).reverse().toString()
+                        : input);
+        long version = putPage("first", "budget review");
+
+        assertThat(sendSearch(
+                                "first",
+                                Map.of(
+                                        "query",
+                                        "review budget",
+                                        "mode",
+                                        mode,
+                                        "min_version",
+                                        version,
+                                        "timeout_ms",
+                                        20_000))
+                        .status())
+                .isEqualTo(503);
     }
 
     /** Vectors without a record, as earlier releases left them, come from a server that refuses the reference text. */
