@@ -28,7 +28,7 @@
 
 | Last sight of the deleted text, in s after the delete | Before | After |
 |---|---|---|
-| Copy of files | 135 | Under 75 |
+| Copy of files | 135 | 51 |
 | Copy of rows | 159 | 75 |
 
 Both copies ended. Since they took longer than the delay, the target was still reported as overdue later: for 22 s with files, whose age it does not know yet, and for 75 s with rows.
@@ -38,6 +38,6 @@ delay waits for one rewrite, and a copy that spans the deadline is made twice.
 
 **Open.**
 
-- A log replica inherits no time, because its state is the same on all members and has no local row for it. One that stays on no node for 5 minutes, for six hours, can
+- A log replica inherits no time. That was not tried, because its copies of rows would need a new message and few moves are of logs. One that stays on no node for 5 minutes, for six hours, can
   [still miss the deadline](repeated-moves-delay-erasure.md). `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode` is expected to fail.
 - A copy that spans a second deadline is not restarted again, and neither is a log replica's copy of rows. The metric reports both.
