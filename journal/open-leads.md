@@ -40,6 +40,8 @@ been shown are in the [README](../README.md#known-issues).
 
 ## Seen once or by reading, without a test
 
+- On 21 machines, an import of 100,000 chunks/s was never slowed, while its workspace's searches had a p99 of 0.3 to 1.5 s. No rule lets an import yield to slow searches on a vector node. The worst intervals followed [uneven splits](bugs/split-is-followed-by-many-moves.md).
+- `compact` took 462 s for a vector shard of 3 million chunks on an idle node. By reading, that is the new codebook and the rebuild, which get an eighth of the cores.
 - The first keyword search after a restart of all nodes was once `partial` without hits, at a load average of 120. Four further restarts were complete.
 - A page of 4 MiB of CJK text took 18 s to become searchable on an overloaded machine. Its analysis runs on the text replica's loop.
 - `lag_ms` was once 15 s during a blocked fsync.

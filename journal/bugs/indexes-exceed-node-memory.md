@@ -64,7 +64,7 @@ Two changes preceded that run, and neither was measured alone:
 
 **Tests.** `IndexHandoverTest`.
 
-**On real processes, at an eighth of the size.** The command above was not run again. Three nodes of 1,700 MiB had 774,000 chunks, 200 edits/s, `vector.index_cache_size=205MiB`, `vector.cache_threshold_chunks=30000` and
+**On real processes, at an eighth of the size.** Three nodes of 1,700 MiB had 774,000 chunks, 200 edits/s, `vector.index_cache_size=205MiB`, `vector.cache_threshold_chunks=30000` and
 `shard.max_chunks=520000`. There was one run of each build, on an overloaded machine:
 
 | | Before | After |
@@ -74,5 +74,10 @@ Two changes preceded that run, and neither was measured alone:
 | Searches that failed or were slow in 100 s | 1,744 | 1,625 |
 
 The cold start caused most of the last row, so **these runs do not show that the latency limits are met**. With the fix, no search failed or was slow later than 6 s after the cut-over.
+
+**At full size.** The command above ran once, at a load average of 100 to 150 on 32 cores, which says nothing about latency. No node was killed, no answer was wrong, and recall was 0.976. One source released its
+index, and each of the three parts had one at the cut-over. The split lasted 4.5 minutes and covered the whole measurement, in which 91% of the searches got 429. **The limits remain unshown.**
+
+A run with 2,550 MiB and 4.4 million chunks, at a load average of up to 200, went through the splits and the traffic. The highest resident size was 2,427 MiB, and every search was refused, partial or slow.
 
 **Cost.** One replica serves all searches of the source while the targets load. The peers' polls need cluster version 5, so an upgraded cluster has the fix after `upgrade finalize`.
