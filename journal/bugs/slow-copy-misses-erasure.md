@@ -22,6 +22,8 @@
 | Pause balancing while a node erases | That is 3 h a day by default, and splits and repairs would still miss the deadline |
 | Restart a copy at every deadline | With a short delay, a repair would never end |
 
+The first version counted a restarted copy in `worthwise_store_rebuilds_total`, which tells operators of a damaged or deleted replica, and `DeltaFaultsSimulationTest` failed. It is now only logged.
+
 **Tests.** `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline`, three cases of `NodeEraserTest` and two of `TransitionTest`.
 
 **On real processes.** Three nodes had a delay of 120 s, and a copy that was throttled to last about 3 minutes. Pages were deleted 6 s after it began, and all files were searched every 12 s. One run each:

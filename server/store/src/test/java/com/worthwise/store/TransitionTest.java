@@ -22,6 +22,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PollChangesRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StoreReplicaStatus.State;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.settings.Settings;
@@ -112,12 +113,17 @@ class TransitionTest {
         prepareMove();
         cluster.simulation.runUntil("rows have arrived", TIMEOUT, () -> cluster.getCounter(3, "copied.bytes") > 0);
 
-        cluster.getService(3).listErasureTargets().getFirst().cancelCopy();
+        ErasureTarget first = cluster.getService(3).listErasureTargets().getFirst();
+        first.cancelCopy();
         cluster.waitForState(3, State.READY_FOR_CUT_OVER);
-        cluster.getService(3).listErasureTargets().getFirst().cancelCopy();
+        ErasureTarget second = cluster.getService(3).listErasureTargets().getFirst();
+        second.cancelCopy();
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(cluster.getCounter(3, "rebuilds")).isOne();
+        assertThat(cluster.getService(3).listErasureTargets())
+                .containsExactly(second)
+                .doesNotContain(first);
+        assertThat(cluster.getCounter(3, "rebuilds")).isZero();
         cluster.commitTransition();
         cluster.assertConverged();
     }

@@ -137,6 +137,7 @@ final class ReplicaEraser implements ErasureTarget {
                     "deleting a replica that lacks the disk space for an erasure, and copying it again when it fits: replicaId={} sizeBytes={}",
                     replica.getReplicaId(),
                     getSizeBytes());
+            replica.countRebuild();
             return replica.discardFiles();
         });
     }

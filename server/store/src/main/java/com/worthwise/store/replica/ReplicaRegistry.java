@@ -224,7 +224,6 @@ final class ReplicaRegistry implements StoreReplica.Listener {
                         throw e;
                     }
                     entries.put(replicaId, new Entry(manifest, null, true));
-                    getContext(manifest).metrics().rebuilds.increment();
                     openWhenSpaceAllows(manifest, sizeBytes);
                     return true;
                 },

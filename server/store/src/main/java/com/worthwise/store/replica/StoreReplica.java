@@ -697,6 +697,10 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
         return RebuildSources.confirmSource(context, tracker.getManifest(), loop, false);
     }
 
+    void countRebuild() {
+        context.metrics().rebuilds.increment();
+    }
+
     /** Closes the replica and deletes its database. Fails if something else closes it first. Thread-safe. */
     CompletableFuture<Boolean> discardFiles() {
         CompletableFuture<Long> sizeBytes = new CompletableFuture<>();
