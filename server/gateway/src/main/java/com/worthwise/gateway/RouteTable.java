@@ -132,7 +132,7 @@ final class RouteTable {
 
     private AdmissionPool getPool(RequestKind kind) {
         return switch (kind) {
-            case READ -> readPool;
+            case READ, LOOKUP -> readPool;
             case PUT, BATCH -> putPool;
             case UPDATE -> updatePool;
             case RESTRICTION -> restrictionPool;
@@ -225,9 +225,9 @@ final class RouteTable {
     }
 
     private void addReadRoutes(SearchApi search, ReadApi api, ListingApi listings) {
-        Group reads = new Group(ApiKey.Scope.READ, RequestKind.READ);
+        Group reads = new Group(ApiKey.Scope.READ, RequestKind.LOOKUP);
         reads.addRoute("list_documents", "POST", WORKSPACE + "/list", listings::listMatchingDocuments);
-        reads.addRoute("search", "POST", WORKSPACE + "/search", request -> {
+        new Group(ApiKey.Scope.READ, RequestKind.READ).addRoute("search", "POST", WORKSPACE + "/search", request -> {
             limiter.admitSearch(request.getPathParameter("workspace_id"));
             return search.searchWorkspace(request);
         });

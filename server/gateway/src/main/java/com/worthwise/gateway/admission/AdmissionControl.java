@@ -130,7 +130,7 @@ public final class AdmissionControl {
         }
 
         AdmissionQueue getQueue(RequestKind kind) {
-            return kind == RequestKind.READ ? requests : writes;
+            return kind.isRead() ? requests : writes;
         }
 
         private static AdmissionQueue createQueue(String name, double minLimit, long nowNanos) {
@@ -336,7 +336,7 @@ public final class AdmissionControl {
             return flow.queue == null ? new AdmissionQueue[0] : new AdmissionQueue[] {flow.queue};
         }
         Partition partition = Objects.requireNonNull(flow.partition);
-        if (flow.queue == null && flow.key.kind() == RequestKind.READ) {
+        if (flow.queue == null && flow.key.kind().isRead()) {
             return new AdmissionQueue[] {partition.requests, gatewayQueue};
         }
         return new AdmissionQueue[] {
@@ -442,7 +442,7 @@ public final class AdmissionControl {
         if (flow.queue != null) {
             flow.queue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
             // The first writes of a burst share a round with the rest of it.
-            if (ticket.kind == RequestKind.READ || isInFlowQueue(ticket)) {
+            if (ticket.kind.isRead() || isInFlowQueue(ticket)) {
                 flow.queue.limit.recordConcurrency(ticket.earlierRequestCount, latencyNanos);
             }
             if (Objects.requireNonNull(flow.partition).getQueue(ticket.kind).isOverloaded(nowNanos)) {
@@ -469,7 +469,7 @@ public final class AdmissionControl {
         Partition partition = Objects.requireNonNull(flow.partition);
         AdmissionQueue partitionQueue = partition.getQueue(ticket.kind);
         partitionQueue.limit.recordSample(ticket.startNanos, latencyNanos, nowNanos);
-        if (ticket.kind == RequestKind.READ && isShedding(nowNanos)) {
+        if (ticket.kind.isRead() && isShedding(nowNanos)) {
             // The hottest partitions would each take the others' queue for their own base latency.
             partitionQueue.limit.copyBase(gatewayQueue.limit);
         }

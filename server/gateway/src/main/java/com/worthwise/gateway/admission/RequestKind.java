@@ -4,7 +4,10 @@ import java.util.concurrent.TimeUnit;
 
 /** The kinds of request that are admitted separately, so that a workspace's flood of one does not delay its others. */
 public enum RequestKind {
+    /** Searches. */
     READ(6, 90, 1000, 3000),
+    /** The other reads, which need no vector shard. */
+    LOOKUP(6, 90, 1000, 3000),
     PUT(16, 120, 3000, 8000),
     /** An import waits for its responses, so it can be slowed down without refusals. */
     BATCH(16, 120, 10_000, 20_000),
@@ -32,6 +35,10 @@ public enum RequestKind {
         targetDelayNanos = TimeUnit.MILLISECONDS.toNanos(targetDelayMillis);
         overloadWaitNanos = TimeUnit.MILLISECONDS.toNanos(overloadWaitMillis);
         maxWaitNanos = TimeUnit.MILLISECONDS.toNanos(maxWaitMillis);
+    }
+
+    boolean isRead() {
+        return this == READ || this == LOOKUP;
     }
 
     /** A queue that refuses nothing would grow without bound at a lower limit. */

@@ -221,6 +221,19 @@ class AdmissionControlTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a batch is acknowledged before the stores do its work",
+            withExceptions = KnownFailure.class)
+    void importIsSlowedDownBeforeTheSearchesOfItsWorkspaceAreRefused() {
+        startLoad(50, 30, _ -> new Request("large", 0, RequestKind.BATCH, 10 * MILLI));
+        startLoad(250, 30, _ -> new Request("large", 0, RequestKind.READ, 3 * MILLI));
+        simulation.runFor(Duration.ofSeconds(40));
+
+        List<Outcome> searches = select(15, 30, RequestKind.READ);
+        KnownFailure.runAssertion(() -> assertThat(countServed(searches)).isEqualTo(searches.size()));
+    }
+
+    @Test
     void pauseOfTwoSecondsRefusesNothing() {
         startLoad(CAPACITY / 2, 30, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
@@ -311,7 +324,8 @@ class AdmissionControlTest {
             long idleNanos = extraLatencyNanos
                     + gatewayNanos
                     + (isSearch(request) ? 2 * MILLI : random.nextLong(10, 50) * MILLI);
-            simulation.schedule(Duration.ofNanos(busyUntilNanos[node] - nowNanos + idleNanos), () -> {
+            long workNanos = request.kind() == RequestKind.BATCH ? 0 : busyUntilNanos[node] - nowNanos;
+            simulation.schedule(Duration.ofNanos(workNanos + idleNanos), () -> {
                 recordOutcome(request, gatewayIndex, arrivalNanos, true);
                 gateway.finishRequest(ticket, 0, isSearch(request));
             });

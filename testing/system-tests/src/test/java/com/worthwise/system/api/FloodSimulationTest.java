@@ -141,6 +141,17 @@ class FloodSimulationTest {
     }
 
     @Test
+    void floodOfSearchesGetsNoGetOfItsWorkspaceRefused() {
+        List<TimedReply> gets = new ArrayList<>();
+        for (int second = 0; second < 10; second++) {
+            recordReply(api.client.startRequest("GET", FLOOD + "/documents/page", ""), gets);
+            sendTraffic("search", 10 * CAPACITY_PER_SECOND, true, 1);
+        }
+
+        assertThat(gets).hasSize(10).allMatch(reply -> reply.status() == 200 && reply.elapsedMillis() < 100);
+    }
+
+    @Test
     void floodAtANewSaturatedGatewayGetsNoWriteOfAnotherWorkspaceRefused() {
         api.simulation.setCpuUtilization(1);
         List<TimedReply> puts = new ArrayList<>();
