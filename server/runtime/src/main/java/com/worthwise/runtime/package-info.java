@@ -22,8 +22,7 @@
  *       and encodes the response, unless the version check arrives later ({@link WorkerContinuations}).
  *   <li>One network thread for each 8 cores carries writes and Raft messages, and polls at most twice in each load
  *       delay. The write-ahead log and the gateway's rounds have a thread each.
- *   <li>Heartbeats, the controller and their RPCs have a thread each, so they wait behind no client request. So have the
- *       TLS handshakes of inbound connections, which then delay no established one.
+ *   <li>Heartbeats, the controller and their RPCs have a thread each, so they wait behind no client request.
  *   <li>Event loops borrow threads from one {@link WorkerPool}, and Raft groups from another. A further thread wakes
  *       when recent tasks predict a wait of 0.75 ms, or when a task has waited 3 ms. Except for Raft, half of the load
  *       delay is added to both.

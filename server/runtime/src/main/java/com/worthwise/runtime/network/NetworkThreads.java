@@ -62,7 +62,6 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     private final EventLoopGroup group;
-    private final EventLoopGroup acceptGroup;
     private final EventLoopGroup priorityGroup;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup searchGroup;
@@ -86,7 +85,6 @@ public final class NetworkThreads implements AutoCloseable {
             LongSupplier loadDelayNanos) {
         long pollNanos = pollInterval.toNanos();
         group = createGroup("network", threadCount, () -> Math.max(pollNanos, loadDelayNanos.getAsLong()));
-        acceptGroup = createGroup("network-accept", 1, () -> 0);
         priorityGroup = createGroup("network-priority", 1, () -> pollNanos);
         controlGroup = createGroup("network-control", 1, () -> pollNanos);
         commitGroup = createGroup("network-commit", Math.ceilDiv(threadCount, 4), () -> loadDelayNanos.getAsLong() / 2);
@@ -156,13 +154,8 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     public ServerBootstrap createServerBootstrap() {
-        return createServerBootstrap(false);
-    }
-
-    /** With {@code tls}, a connection starts on the thread that accepts it, and must be moved to {@link #getGroup} after its handshake. */
-    public ServerBootstrap createServerBootstrap(boolean tls) {
         return new ServerBootstrap()
-                .group(tls ? acceptGroup : group)
+                .group(group)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -181,7 +174,6 @@ public final class NetworkThreads implements AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        acceptGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         priorityGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         controlGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         commitGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
