@@ -91,7 +91,8 @@ public final class AdmissionControl {
 
     private boolean checkScheduled;
     private volatile long threadDelayNanos;
-    private long clusterOverloadEndNanos;
+    private boolean summaryOverloaded;
+    private long summaryEndNanos;
     private long gatewaySampleNanos;
 
     record FlowKey(String workspaceId, RequestKind kind) {}
@@ -156,7 +157,6 @@ public final class AdmissionControl {
         lastArrivalNanos = nowNanos - OTHERS_ACTIVE_NANOS;
         lastOtherArrivalNanos = lastArrivalNanos;
         gatewaySampleNanos = lastArrivalNanos;
-        clusterOverloadEndNanos = nowNanos;
     }
 
     /** Queues a request. Unless its {@link Ticket#getAdmission} fails, the caller must call {@link #finishRequest} after it has run. */
@@ -247,7 +247,8 @@ public final class AdmissionControl {
 
     /** Call it for each heartbeat. The used limit at most doubles, so that this gateway's own requests can still hold it down. */
     public synchronized void applySummary(GatewayLoads.Summary summary) {
-        clusterOverloadEndNanos = clock.getMonotonicNanos() + (summary.overloaded() ? SUMMARY_NANOS : 0);
+        summaryOverloaded = summary.overloaded();
+        summaryEndNanos = clock.getMonotonicNanos() + SUMMARY_NANOS;
         gatewayQueue.limit.raiseLimit(Math.min(summary.minLimit(), 2 * gatewayQueue.limit.getUsedLimit()));
     }
 
@@ -458,7 +459,11 @@ public final class AdmissionControl {
             } else {
                 updateLimit(flow.queue, factor * ticket.kind.targetDelayNanos, nowNanos);
             }
-            if (busyFlows.size() < MANY_BUSY_FLOW_COUNT || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {
+            // A slow node alone takes many flows just above their first limit.
+            boolean heavy = flow.requestCount > 2 * ticket.kind.initialLimit || isShedding(nowNanos);
+            if (!heavy
+                    || busyFlows.size() < MANY_BUSY_FLOW_COUNT
+                    || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {
                 return;
             }
             flow.sharedSampleNanos = nowNanos;
@@ -489,7 +494,7 @@ public final class AdmissionControl {
     }
 
     private boolean isClusterOverloaded(long nowNanos) {
-        return nowNanos - clusterOverloadEndNanos < 0;
+        return summaryOverloaded && nowNanos - summaryEndNanos < 0;
     }
 
     private void updateLimit(AdmissionQueue queue, long targetNanos, long nowNanos) {

@@ -24,7 +24,8 @@
  * </pre>
  *
  * <p>A flow is busy once its unanswered requests exceed that first limit. It passes its own queue instead of that of the partition's writes, and its
- * latency steers no shared limit, except for four samples a second once 16 flows are busy. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
+ * latency steers no shared limit, except for four samples a second once 16 flows are busy and it is far above that limit or the
+ * gateway is overloaded. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *
  * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them. It has a target of 200 ms and a lowest
