@@ -469,3 +469,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Second reader: pending |
 | `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict; second reader: pending |
 | `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter; second reader: pending |
+| The object store contract | SeaweedFS gets 8 writers in 10 rounds again, instead of one round | The original workload is restored. A writer that times out still reads the object back, as the system does |
+| `RandomFaultTest`, `RandomFaultsSimulationTest`, `DeltaFaultsSimulationTest` | The seeds with a busy schedule also run their former idle one | The original workload is restored, and the busy one remains |

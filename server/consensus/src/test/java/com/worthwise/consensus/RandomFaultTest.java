@@ -76,11 +76,22 @@ final class RandomFaultTest {
                 .isEqualTo(new RandomFaultTest().runScenario(1, RandomFaultTest::injectShortFault));
     }
 
+    /** Every seed runs on idle nodes, and a quarter also on saturated ones. */
     private long runScenario(long seed, Consumer<RandomFaultTest> faultStep) {
+        if (seed % 4 == 3) {
+            RandomFaultTest saturated = new RandomFaultTest();
+            saturated.spillsEntries = spillsEntries;
+            saturated.maxRequestIntervalMillis = maxRequestIntervalMillis;
+            saturated.runSchedule(seed, 1, faultStep);
+        }
+        return runSchedule(seed, 0, faultStep);
+    }
+
+    private long runSchedule(long seed, int cpuUtilization, Consumer<RandomFaultTest> faultStep) {
         cluster = new RaftCluster(
                 seed, spillsEntries ? SPILLED_LOGS : seed % 3 == 0 ? Settings.DEFAULTS : RaftCluster.SMALL_LOGS);
         cluster.newestClusterVersion = spillsEntries;
-        cluster.simulation.setCpuUtilization(seed % 4 == 3 ? 1 : 0);
+        cluster.simulation.setCpuUtilization(cpuUtilization);
         random = cluster.simulation.getRandom();
         ADDRESSES.subList(FOUNDERS.size(), ADDRESSES.size()).forEach(cluster::startNode);
         clientsRunning = true;

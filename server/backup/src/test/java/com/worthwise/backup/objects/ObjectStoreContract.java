@@ -20,10 +20,6 @@ abstract class ObjectStoreContract {
     /** Returns the same empty store throughout one test. */
     abstract ObjectStore getStore();
 
-    int getContentionRoundCount() {
-        return 10;
-    }
-
     CompletableFuture<Boolean> createContendedObject(String name, ByteString content) {
         return getStore().createObject(name, content);
     }
@@ -49,7 +45,7 @@ abstract class ObjectStoreContract {
 
     @Test
     void givesANameToExactlyOneOfConcurrentWriters() {
-        for (int round = 0; round < getContentionRoundCount(); round++) {
+        for (int round = 0; round < 10; round++) {
             String name = "manifests/" + round;
             List<Boolean> created = waitForResult(Futures.collectResults(IntStream.range(0, 8)
                     .mapToObj(writer -> createContendedObject(name, ByteString.copyFromUtf8("writer " + writer)))

@@ -95,13 +95,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         }
     }
 
-    /** SeaweedFS makes each further writer of a name wait for seconds. */
-    @Override
-    int getContentionRoundCount() {
-        return 1;
-    }
-
-    /** That wait can exceed the socket timeout. A writer whose outcome is unknown reads it back, as those of manifests do. */
+    /** SeaweedFS makes each further writer of a name wait for seconds, which can exceed the socket timeout. A writer whose outcome is unknown reads it back, as those of manifests do. */
     @Override
     CompletableFuture<Boolean> createContendedObject(String name, ByteString content) {
         return getStore()

@@ -49,6 +49,11 @@ class DeltaFaultsSimulationTest {
     }
 
     private static void runFaults(long seed, String erasureMaxDelay) {
+        SimulationSeeds.listCpuUtilizations(seed)
+                .forEach(cpuUtilization -> runSchedule(seed, cpuUtilization, erasureMaxDelay));
+    }
+
+    private static void runSchedule(long seed, int cpuUtilization, String erasureMaxDelay) {
         SplittableRandom random = new SplittableRandom(seed);
         // With the small cache, a store that falls behind reads the change index.
         Map<String, String> settings = Map.of(
@@ -67,7 +72,7 @@ class DeltaFaultsSimulationTest {
                 "repair.delay",
                 "4s");
         SimulatedCluster cluster = new SimulatedCluster(seed, "all=4", settings);
-        cluster.getSimulation().setCpuUtilization(seed % 3 == 2 ? 1 : 0);
+        cluster.getSimulation().setCpuUtilization(cpuUtilization);
         ClusterOperator operator = cluster.getOperator();
         List<String> workspaceIds =
                 IntStream.range(0, 6).mapToObj(index -> "workspace-" + index).toList();

@@ -105,13 +105,25 @@ class RandomFaultsSimulationTest {
     /** Returns the trace hash of the run. {@code scenario} runs while the traffic does. */
     private static long runSeed(
             long seed, Map<String, String> overrides, BiConsumer<SimulatedCluster, RandomFaults> scenario) {
+        long traceHash = 0;
+        for (int cpuUtilization : SimulationSeeds.listCpuUtilizations(seed)) {
+            traceHash ^= runSchedule(seed, cpuUtilization, overrides, scenario);
+        }
+        return traceHash;
+    }
+
+    private static long runSchedule(
+            long seed,
+            int cpuUtilization,
+            Map<String, String> overrides,
+            BiConsumer<SimulatedCluster, RandomFaults> scenario) {
         SplittableRandom random = new SplittableRandom(seed);
         // A repair delay below the longest fault makes replicas move to other nodes.
         Map<String, String> settings = new TreeMap<>(Map.of("repair.delay", random.nextBoolean() ? "4s" : "60s"));
         settings.putAll(overrides);
         SimulatedCluster cluster =
                 new SimulatedCluster(seed, TOPOLOGIES.get(Math.floorMod(seed, TOPOLOGIES.size())), settings);
-        cluster.getSimulation().setCpuUtilization(seed % 3 == 2 ? 1 : 0);
+        cluster.getSimulation().setCpuUtilization(cpuUtilization);
         List<String> workspaceIds =
                 IntStream.range(0, 8).mapToObj(index -> "workspace-" + index).toList();
         Violations violations = new Violations();
