@@ -111,7 +111,33 @@ final class DrainOperation extends Operation {
         if (node != null) {
             requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get());
         }
-        setDetail("moving " + replicaCount + " replicas off node " + name + describeFullNodes());
+        setDetail("moving " + replicaCount + " replicas off node " + name + describeFullNodes()
+                + (node == null ? "" : describeDownDomain(node.descriptor)));
+    }
+
+    /** Returns an empty string unless {@code drained} is a log node, and the other log nodes of its domain that stay are all down. */
+    private String describeDownDomain(NodeDescriptor drained) {
+        String domain = drained.getFailureDomain();
+        if (domain.isEmpty() || !drained.getRolesList().contains(Role.LOG)) {
+            return "";
+        }
+        Set<String> leavingAddresses = drainingAddresses.get();
+        List<NodeDescriptor> peers = cluster.registry().getNodes().stream()
+                .map(node -> node.descriptor)
+                .filter(peer -> peer.getFailureDomain().equals(domain)
+                        && peer.getRolesList().contains(Role.LOG)
+                        && !leavingAddresses.contains(peer.getAddress()))
+                .toList();
+        return peers.isEmpty()
+                        || peers.stream()
+                                .anyMatch(peer -> cluster.registry()
+                                        .getHealth(peer.getAddress())
+                                        .isUp())
+                ? ""
+                : "; to give up failure domain " + domain + " and its voters, also drain "
+                        + String.join(
+                                ", ",
+                                peers.stream().map(NodeDescriptor::getName).toList());
     }
 
     /** Returns an empty string if every other running node has disk space for a replica. */

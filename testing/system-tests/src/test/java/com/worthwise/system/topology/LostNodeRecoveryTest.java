@@ -18,6 +18,7 @@ import com.worthwise.protocol.message.RegisterNodeRequest;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
+import com.worthwise.testkit.history.CheckedTraffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,27 @@ class LostNodeRecoveryTest {
         assertThat(verification.detail())
                 .startsWith("every store replica agrees with the log")
                 .contains("The replicas of removed nodes were not compared");
+    }
+
+    @Test
+    void drainInALostZoneNamesTheOtherNodesToDrain() {
+        loaded = new LoadedCluster(
+                1, "all=6", Map.of("log.initial_partition_count", "3"), new CheckedTraffic.Shape(10, 5, 3, 0), 3);
+        cluster = loaded.cluster;
+        List<String> lostNames = cluster.listNodes("log").stream()
+                .filter(name -> cluster.getFailureDomain(name).equals("zone-0"))
+                .toList();
+        lostNames.forEach(cluster::destroyNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+
+        String firstId = loaded.startDrain(lostNames.getFirst());
+        cluster.waitFor(Duration.ofSeconds(20));
+
+        assertThat(loaded.operator.findStatus("").orElseThrow().operations())
+                .anyMatch(
+                        operation -> String.valueOf(operation.detail()).endsWith("also drain " + lostNames.getLast()));
+        loaded.waitForSuccess(loaded.startDrain(lostNames.getLast()));
+        loaded.waitForSuccess(firstId);
     }
 
     private TrustDisksResponse trustDisks(String calledName) {
