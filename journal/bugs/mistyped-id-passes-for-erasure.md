@@ -15,3 +15,4 @@ replace a put, and the request names no page to check. `verifyFailsAfterTheDelet
 **Test.** `UnknownWorkspaceTest.deleteOfAMistypedIdFailsAndWritesNothing` and `commandFailsForAWorkspaceThatOnly*`.
 
 **Cost.** The command reads the document first, and sends a search if it is absent. If either fails, it deletes after its retry timeout.
+A workspace that `PUT` created, and that has only the delete of an absent page, gets that 404 too. That was reproduced and kept: it holds nothing to erase, and the page's ID was probably mistyped.

@@ -13,6 +13,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class ExportStream {
 
     /** A chain also gets a new base when its increments exceed the base by this much, which bounds the time of a restore. */
     private static final long MAX_EXCESS_INCREMENT_BYTES = 256 << 20;
+
+    private static final Set<RpcStatus> RESTART_STATUSES =
+            Set.of(RpcStatus.UNREACHABLE, RpcStatus.CONNECTION_LOST, RpcStatus.UNAVAILABLE);
 
     private final BackupContext context;
     private final Bucket bucket;
@@ -42,6 +46,7 @@ final class ExportStream {
     private @Nullable ObjectChain finishedBase;
     private boolean closed;
     private boolean lastBaseFailed;
+    private boolean lastIncrementFailed;
 
     /** Why an export failed, until its retry has ended or has uploaded more. That can take minutes. */
     private static final class LastFailure {
@@ -163,7 +168,13 @@ final class ExportStream {
                         incrementFailure)
                 .handle((status, failure) -> {
                     incrementSequence = Long.MAX_VALUE;
-                    incrementFailure.recordEnd(describeFailure(source, failure));
+                    // A source can be restarting, and the next round reads another replica.
+                    boolean mayBeRestart = failure != null
+                            && !lastIncrementFailed
+                            && RESTART_STATUSES.contains(
+                                    RpcException.fromFailure(failure).getStatus());
+                    incrementFailure.recordEnd(mayBeRestart ? "" : describeFailure(source, failure));
+                    lastIncrementFailed = failure != null;
                     if (failure != null) {
                         return true;
                     }

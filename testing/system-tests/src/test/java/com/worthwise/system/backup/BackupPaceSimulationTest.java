@@ -51,6 +51,24 @@ class BackupPaceSimulationTest {
     }
 
     @Test
+    void stopOfOneVectorNodeIsNoFailure() {
+        BackupCluster source = new BackupCluster(
+                1, SimulatedCluster.SEPARATE_ROLES, bucket, "backup.url", URL, "backup.interval", "1s");
+        source.putPages("notes", 10);
+        source.flushBackup();
+
+        source.cluster.stopNodes(source.cluster.listNodes("vector").subList(0, 1));
+
+        for (int step = 0; step < 100; step++) {
+            assertThat(source.getStatus().state()).isEqualTo("running");
+            source.cluster.waitFor(Duration.ofMillis(100));
+        }
+        source.cluster.stopNodes(source.cluster.listNodes("vector").subList(1, 2));
+        source.cluster.waitFor(Duration.ofSeconds(10));
+        assertThat(source.getStatus().state()).isEqualTo("failing");
+    }
+
+    @Test
     void compactionErasesTheJournalsWhileTheBucketIsUnreachable() {
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
         source.flushBackup();
