@@ -33,6 +33,18 @@ On `5fabbf0b`, `bin/test-mutations` detected all 46 mutations. They still applie
 Seven of the nine about availability passed only in a second run. In the first, three clusters and a build shared four cores: six timed out in their setup, and the search flood missed its limit with a p99 of 749 ms.
 The second run had one cluster at a time. For about 50 scripts we read the last figures beside the verdict, which is no proof that each fault met its moment.
 
+## The four failing scripts
+
+A second reader (a model) confirmed that all four are wrong as written, and ran three of their faults on real processes after release 0.2.0, with proof that each occurred:
+
+| Script | Fault | Result |
+|---|---|---|
+| Damaged WAL entry | One bit flipped on each of three disks | 503 names the entry. After `recover --partition`, only that write is lost, and versions rise |
+| Import's resend | The proxy withholds the response of the request that has the page, which a read finds before the reopening | The resend is refused, and the page stays absent |
+| Revocation | Eight pauses of 0.6 to 7.6 s, ended by a timer | Each 200 follows the pause, and every put with the key gets 401 |
+
+The fourth needs Lucene's separate directory, which is gone. The triggers of the other 84 scripts were not proved again.
+
 ## Seeds
 
 `MembershipFaultsSimulationTest` passed seeds 3001 to 4000 on `a61104db`.
