@@ -17,6 +17,7 @@ import com.worthwise.control.planner.ClusterView;
 import com.worthwise.control.planner.ClusterView.PartitionView;
 import com.worthwise.control.planner.OptimizationBudget;
 import com.worthwise.control.planner.Planner;
+import com.worthwise.control.planner.SplitBackoff;
 import com.worthwise.control.recovery.DirectoryRebuild;
 import com.worthwise.control.recovery.OverlapResolver;
 import com.worthwise.control.recovery.PartitionReplacer;
@@ -91,6 +92,7 @@ final class ControllerLeader {
     private final FaultyNodeDetector faultyNodes;
     private final long spreadDelayMillis;
     private final OptimizationBudget budget;
+    private final SplitBackoff splitBackoff = new SplitBackoff();
     private final Map<String, Long> sentVersionsByAddress = new HashMap<>();
     private final ProblemMonitor problems;
     private final Supplier<Optional<NodeProblem>> backupProblemSource;
@@ -436,6 +438,8 @@ final class ControllerLeader {
         Planner.Plan plan = Planner.planSteps(view, context.limits);
         context.metrics.planningRounds.increment();
         context.metrics.plannerVisits.increment((double) plan.visitCount());
-        budget.selectSteps(plan, context.getNowMillis()).forEach(steps::startStep);
+        budget.selectSteps(plan, context.getNowMillis()).stream()
+                .filter(step -> splitBackoff.admitStep(step, context.getNowMillis()))
+                .forEach(steps::startStep);
     }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finishes or aborts transitions, replaces failed or slow embedding owners, and repairs store shards. */
 final class ShardRules {
+    static final String LOW_DISK_PROBLEM = "is low on disk space";
+
     /** A replica that is further behind its log cannot make edits searchable in time. */
     private static final long MAX_FEED_LAG_MILLIS = 4000;
 
@@ -181,7 +183,7 @@ final class ShardRules {
             return null;
         }
         if (pool.isDiskLow(replica.getAddress())) {
-            return "is low on disk space";
+            return LOW_DISK_PROBLEM;
         }
         long stalledMillis = view != null
                 ? view.stalledMillis()

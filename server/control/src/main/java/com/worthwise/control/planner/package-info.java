@@ -18,7 +18,7 @@
  *       or more failure domains, counting those that are down, no addition or removal gives one of them a majority.
  *   <li>A transition cuts over when its new replicas, asked directly, are ready, and never trades a serving replica for
  *       a failed one. A split skips a target whose node lags behind the source's writes too. It is aborted if a target is lost, draining, low on disk space or stalled, and a move of a healthy replica also if a split
- *       waits for its shard. A repair, of a Raft
+ *       waits for its shard. {@link SplitBackoff} delays a split that ran out of space. A repair, of a Raft
  *       group too, is cancelled when the lost node returns with its data, unless it follows vectors that leave that node.
  *   <li>Shards with lost or draining replicas are repaired. A shard that has lost every replica is rebuilt from the
  *       log.
