@@ -22,6 +22,8 @@
 | Pause balancing while a node erases | That is 3 h a day by default, and splits and repairs would still miss the deadline |
 | Restart a copy at every deadline | With a short delay, a repair would never end |
 
+`hot-split --scale 0.003` ran on three nodes with a delay of 20 s and a kill. Two copies started again, every split ended, and no answer was wrong.
+
 The first version counted a restarted copy in `worthwise_store_rebuilds_total`, which tells operators of a damaged or deleted replica, and `DeltaFaultsSimulationTest` failed. It is now only logged.
 
 **Tests.** `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline`, three cases of `NodeEraserTest` and two of `TransitionTest`.
@@ -42,4 +44,4 @@ delay waits for one rewrite, and a copy that spans the deadline is made twice.
 
 - A log replica inherits no time. That was not tried, because its copies of rows would need a new message and few moves are of logs. One that stays on no node for 5 minutes, for six hours, can
   [still miss the deadline](repeated-moves-delay-erasure.md). `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode` is expected to fail.
-- A copy that spans a second deadline is not restarted again, and neither is a log replica's copy of rows. The metric reports both.
+- A copy that spans a second deadline is not restarted again, and neither is a log replica's copy of rows. The metric reports both. `NodeEraserTest.erasesACopyThatSpansTwoDeadlines` is expected to fail.

@@ -273,6 +273,20 @@ class NodeEraserTest {
         KnownFailure.runAssertion(() -> assertThat(totalCount).isPositive());
     }
 
+    @Test
+    @ExpectedToFail(value = "A copy starts again only once, so that a repair ends", withExceptions = KnownFailure.class)
+    void erasesACopyThatSpansTwoDeadlines() {
+        Target first = addCopy(MAX_DELAY.minusMinutes(1));
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(first.cancelCount).isOne();
+        targets.remove(first);
+        Target second = addCopy(Duration.ZERO);
+
+        simulation.runFor(MAX_DELAY);
+
+        KnownFailure.runAssertion(() -> assertThat(second.cancelCount).isOne());
+    }
+
     /** Adds a copy that never finishes, of a source that was erased {@code sourceAge} ago. */
     private Target addCopy(Duration sourceAge) {
         Target copy = new Target("copy " + targets.size(), false);
