@@ -24,6 +24,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Restarts, recovery and failures
 
 - [Restarting while a machine is lost](restart-rule.md)
+- [Restores under random faults](restores-under-random-faults.md)
 - [Restarting beside a lost zone](restart-beside-lost-zone.md)
 - [Timelines, and partitions that are replaced instead of forced](timelines.md)
 - [Where a forced recovery forks](recovery-fork.md)

@@ -22,4 +22,4 @@ The Raft term cannot serve as the ID, because a rewound group reaches the same t
 **Test.** `RewoundClusterBackupTest`, whose case with one document and a second restart was expected to fail. On three real nodes, that case restored the discarded pages before the fix, and none after it.
 
 **Cost.** 6 bytes for an entry, and up to about 150 in each write batch. A chain that has missed 16 leaderships with writes gets a new full copy.
-It needs cluster version 5: until `upgrade finalize`, a rewind goes unnoticed as it does in 0.2.0. The chains of vectors are continued, so a restore can embed the chunks of the reused versions again.
+It needs cluster version 5: until `upgrade finalize`, a rewind goes unnoticed as it does in 0.2.0. The chains of vectors are continued, so a restore can embed the chunks of the reused versions again. A new tester (a model) showed that with 300 chunks. No fix was tried, and `restoreAfterARewindEmbedsNothing` is expected to fail.

@@ -3,6 +3,7 @@ package com.worthwise.vector.backup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.PartitionEpochs;
@@ -43,7 +44,7 @@ public final class VectorBackup implements BackupReplica {
     /** With a larger backlog, an export does not advance the chain's version. */
     private static final int MAX_EXAMINED_PENDING_COUNT = 4096;
 
-    /** An erasure deletes the loaded vectors if no restore has used them for this long. */
+    /** An erasure deletes the loaded vectors if no restore has used them for this long, or it has waited that long. */
     private static final Duration LOAD_IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     private final ReplicaHandle replica;
@@ -60,6 +61,10 @@ public final class VectorBackup implements BackupReplica {
 
     private boolean hasLoadedVectors;
     private long lastUseMillis;
+
+    /** When an erasure first waited for the loaded vectors, or {@code Long.MAX_VALUE}. */
+    private long erasureWaitStartMillis = Long.MAX_VALUE;
+
     /** True if no restore has loaded vectors since the rebuild of this replica. */
     private volatile boolean loadedByRebuild;
 
@@ -118,13 +123,24 @@ public final class VectorBackup implements BackupReplica {
      * restore can still need them, because they can be those of deleted documents. Call it on the replica's loop.
      */
     public void eraseIdleVectors() {
-        long idleMillis = environment.getClock().getMonotonicMillis() - lastUseMillis;
+        long nowMillis = environment.getClock().getMonotonicMillis();
         boolean isRebuilt = loadedByRebuild && replica.getState() == StoreReplicaStatus.State.SERVING;
-        if (hasLoadedVectors && !isRebuilt && idleMillis < LOAD_IDLE_TIMEOUT.toMillis()) {
-            throw new RpcException(
-                    RpcStatus.UNAVAILABLE,
-                    "the replica keeps the vectors of a restore until that ends, or has not used them for "
-                            + LOAD_IDLE_TIMEOUT.toMinutes() + " minutes");
+        if (hasLoadedVectors && !isRebuilt) {
+            // Ordinary edits can use them too, so only a load extends the wait of an erasure.
+            erasureWaitStartMillis = Math.min(erasureWaitStartMillis, nowMillis);
+            long maxWaitMillis = Math.min(
+                    LOAD_IDLE_TIMEOUT.toMillis(),
+                    environment
+                                    .getSettings()
+                                    .get(ClusterSettings.ERASURE_MAX_DELAY)
+                                    .toMillis()
+                            / 8);
+            if (nowMillis - Math.min(lastUseMillis, erasureWaitStartMillis) < maxWaitMillis) {
+                throw new RpcException(
+                        RpcStatus.UNAVAILABLE,
+                        "the replica keeps the vectors of a restore until that ends, for up to " + maxWaitMillis / 1000
+                                + " s");
+            }
         }
         deleteLoadedVectors(KeyRanges.ALL_KEYS);
         journal.expireRecords();
@@ -230,6 +246,7 @@ public final class VectorBackup implements BackupReplica {
             replica.getDatabase().write(batch);
             hasLoadedVectors = true;
             loadedByRebuild = false;
+            erasureWaitStartMillis = Long.MAX_VALUE;
             lastUseMillis = environment.getClock().getMonotonicMillis();
         });
     }

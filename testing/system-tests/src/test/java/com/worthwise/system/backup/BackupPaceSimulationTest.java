@@ -181,6 +181,23 @@ class BackupPaceSimulationTest {
         assertThat(listPathsWithSecret(source)).isEmpty();
     }
 
+    @Test
+    void editsThatUseLeftoverVectorsDoNotBlockAnErasure() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putDocument("notes", "page", Map.of("text", "unchecked"));
+        String time = source.flushBackup();
+        source.dropJobs(job -> job.hasUnload());
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        source.startOperation("compactions", Map.of());
+
+        for (int minute = 0; minute < 12; minute++) {
+            source.putDocument("notes", "page", Map.of("text", minute % 2 == 0 ? "checked" : "unchecked"));
+            source.cluster.waitFor(Duration.ofMinutes(1));
+        }
+
+        source.requireOutcome("succeeded", "compactions", Map.of());
+    }
+
     private static List<String> listPathsWithSecret(BackupCluster source) {
         SimulatedDisk disk = source.cluster.getSimulation().getDisk(SimulatedCluster.getAddress("node-1"));
         return disk.listPaths().stream()

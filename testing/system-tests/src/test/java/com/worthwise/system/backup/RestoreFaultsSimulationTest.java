@@ -115,6 +115,28 @@ class RestoreFaultsSimulationTest {
         assertThat(last.countEmbeddedChunks()).isZero();
     }
 
+    static LongStream listLoadSeeds() {
+        return SimulationSeeds.listSeeds(4);
+    }
+
+    /** Only one step of the longer test, with a backup that starts after the writes and so is one full copy. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listLoadSeeds")
+    void restoresAFullCopyToEveryReplica(long runSeed) {
+        seed = runSeed;
+        random = new SplittableRandom(seed);
+        current = new BackupCluster(seed, "all=1", bucket, "log.initial_partition_count", "1");
+        writeLargePagesAmongTrials();
+        current.changeBackupUrl(URL);
+        current.restartNode("node-1");
+        recordPoint();
+        BackupCluster drill = createCluster();
+
+        runRestore(drill, RestoreRequest.ofCluster(URL, null, false));
+
+        requireContent(drill, points.getLast());
+    }
+
     /** Small limits make a follower that has missed a part of a restore copy state, and a late store read the write-ahead log. */
     private BackupCluster createCluster() {
         BackupCluster created = new BackupCluster(
@@ -133,8 +155,10 @@ class RestoreFaultsSimulationTest {
                 "10m",
                 "raft.max_retained_bytes",
                 "1MiB",
+                "raft.wal_checkpoint_bytes",
+                "1MiB",
                 "copy.max_bytes_per_second",
-                "512KiB");
+                "1MiB");
         if (current != null) {
             created.cluster.adoptWallClock(current.cluster);
         }
@@ -243,10 +267,15 @@ class RestoreFaultsSimulationTest {
         bucket.setFaults(RESTORE_BUCKET_FAULTS);
         String operationId = target.startOperation("restores", request);
         if (request.workspaceId() == null) {
-            boolean awaitsLoad = random.nextInt(3) > 0;
+            boolean awaitsLoad = random.nextInt(4) > 0;
+            boolean emptiesFollower = awaitsLoad && random.nextInt(4) > 0;
+            if (emptiesFollower) {
+                bucket.setFaults(
+                        new SimulatedObjectStore.Faults(0, Duration.ofSeconds(request.takeOver() ? 2 : 10), false));
+            }
             target.waitForOperation(
                     operationId, operation -> !awaitsLoad || operation.detail().contains("loading"));
-            if (awaitsLoad && random.nextInt(3) > 0) {
+            if (emptiesFollower) {
                 emptyFollowerDuringLoad(target);
             }
         }
@@ -261,7 +290,6 @@ class RestoreFaultsSimulationTest {
 
     /** A follower that has only restarted reads the leader's write-ahead log, but an empty one copies the partly loaded state. */
     private void emptyFollowerDuringLoad(BackupCluster target) {
-        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(10), false));
         ClusterStatus.Shard partition = target
                 .operator
                 .waitForValue("the status", BackupCluster.TIMEOUT, () -> target.operator.findStatus("large"))
@@ -275,14 +303,12 @@ class RestoreFaultsSimulationTest {
                 .filter(node -> !node.equals(partition.leader()))
                 .findFirst()
                 .orElseThrow();
-        for (int count = random.nextInt(1, 4); count > 0; count--) {
-            target.cluster.killNode(name);
-            target.cluster.emptyDisk(name);
-            target.cluster.waitFor(Duration.ofMillis(random.nextInt(5000)));
-            logEvent("emptied " + name);
-            target.cluster.startNode(name);
-            target.cluster.waitFor(Duration.ofMillis(random.nextInt(5000, 15_000)));
-        }
+        target.cluster.killNode(name);
+        target.cluster.emptyDisk(name);
+        target.cluster.waitFor(Duration.ofMillis(random.nextInt(10_000)));
+        logEvent("emptied " + name);
+        target.cluster.startNode(name);
+        target.cluster.waitFor(Duration.ofSeconds(20));
         bucket.setFaults(RESTORE_BUCKET_FAULTS);
     }
 

@@ -27,6 +27,7 @@ class RewoundClusterBackupTest {
     private final BackupCluster source =
             new BackupCluster(1, "all=3", bucket, "backup.url", URL, "log.initial_partition_count", "1");
     private final List<String> names = source.listAllNodes();
+    private BackupCluster target;
 
     /** With one document, none of the versions that were assigned twice remains in the log. */
     @ParameterizedTest
@@ -93,6 +94,18 @@ class RewoundClusterBackupTest {
         KnownFailure.runAssertion(() -> assertThat(recoveredText).isEqualTo("backed up"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A chain of vectors does not record the history of its version",
+            withExceptions = KnownFailure.class)
+    void restoreAfterARewindEmbedsNothing() {
+        restoreAfterRewind(10, true);
+        target.verifyStores();
+
+        long embeddedCount = target.countEmbeddedChunks();
+        KnownFailure.runAssertion(() -> assertThat(embeddedCount).isZero());
+    }
+
     private long countStoredBytes() {
         return bucket.getObjects().subMap("data/", "data0").values().stream()
                 .mapToLong(object -> object.size())
@@ -123,7 +136,7 @@ class RewoundClusterBackupTest {
         bucket.setFaults(SimulatedObjectStore.Faults.NONE);
         source.flushBackup();
 
-        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target = new BackupCluster(2, "all=1", bucket);
         target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
         return target.listRecords("notes");
     }
