@@ -27,7 +27,7 @@ been shown are in the [README](../README.md#known-issues).
 ## Clients and gateway
 
 - `import` reads a self-extracting zip as JSON Lines. It exits with 1 and writes nothing, so that was left.
-- The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`.
+- The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`, which loses nothing. That was left: 300 clients did not show it in 18 restarts, and the JDK has no API for its pool.
 
 ## Fixes that no independent tester has attacked on real processes
 
@@ -49,7 +49,6 @@ been shown are in the [README](../README.md#known-issues).
 - `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
 - A controller election happened seconds after a local cluster had become healthy.
-- By reading, the Kafka sink takes a pause of over 30 s in the middle of a replay for backward versions, and narrows those pages until their next change.
 - A new controller leader counts the backup's lag from its election while the bucket is down. That was seen, and has no test.
 
 ## After the fixes to release 0.2.0

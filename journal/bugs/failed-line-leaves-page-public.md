@@ -9,7 +9,8 @@ The exit code was 1.
 
 **Fix:** Such a line is reported and not written, until a line of that document has `readers` again. A 409 does not count, or a
 file that is imported again could not be extended. A line that is not JSON is covered if it still shows its ID, also in single quotes
-(`ImportSourceTest.refusesALineThatReliesOnReadersInSingleQuotes`). One that was cut before its ID is not.
+(`ImportSourceTest.refusesALineThatReliesOnReadersInSingleQuotes`). So is one that was cut before its `readers`
+(`ImportFailureTest.refusesALineThatReliesOnOneThatWasTruncated*`). One that was cut before its ID is not, because it names no page.
 
 **Test:** `ImportFailureTest.refusesALineThatReliesOnTheReadersOfAFailedOne`.
 

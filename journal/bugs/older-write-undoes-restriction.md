@@ -11,8 +11,12 @@ have needed no format, but leaves a restricted page without any reader while its
 
 **What failed:** A second tester (a model) found three gaps in the first version. An older restore, which `import` sends, made the page public and removed the limit; it now gets 409. A second restriction replaced the first
 one's readers. The repeat of a narrowed put got 409, because its readers differed from the row's. See `RestoreApiTest.olderRestore*` and `olderWriteKeeps*`.
+A third found that the restore of a workspace dropped the field: `SourceOrderTest.restoreFromABackup*`.
+
+**Open:** An export still omits it, so an older write can undo the restriction in an imported copy: `SourceOrderTest.restoreFromAnExport*`. An entry in `field_sources` would carry it, but release 0.2.0 refuses
+an unknown one and would import nothing of that page. That was not built.
 
 **Test:** `SinkTaskTest.olderRecordUndoesNoRestrictionOfAnInvalidOne` and `RestoreApiTest.restrictionNarrowsTheReadersOfAnOlderWrite`.
 
-**Cost:** A field in the row from cluster version 5, so the fences stay for version 4. The first restriction of each refused change that is not public is now a write. An export or a backup omits the field.
+**Cost:** A field in the row from cluster version 5, so the fences stay for version 4. The first restriction of each refused change that is not public is now a write.
 If the source's versions go back below that of an invalid record, that record's readers narrow the page until they have passed it.

@@ -3,7 +3,9 @@ package com.worthwise.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.erasure.BaseTextEraser;
+import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.query.PartitionQueries;
@@ -14,6 +16,7 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FieldSource;
 import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
@@ -76,6 +79,51 @@ final class SourceOrderTest {
                 .build());
 
         assertThat(replica.write(createPublicPut(key, 2)).getOutcome()).isEqualTo(Outcome.STALE_SOURCE_VERSION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreFromABackupKeepsTheSourceVersionOfARestriction(boolean restoresEarlierRow) {
+        ByteString restoredKey = Operations.createKey(0, "restored");
+        if (restoresEarlierRow) {
+            replica.write(createRestoreOfRestriction(1, restoredKey));
+        }
+        replica.write(createRestoreOfRestriction(5, restoredKey));
+
+        replica.write(createPublicPut(restoredKey, 2));
+
+        assertThat(readRow(restoredKey).getReaders()).isEqualTo(createReaders("hr"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A record has no field for the source version of a restriction",
+            withExceptions = KnownFailure.class)
+    void restoreFromAnExportKeepsTheSourceVersionOfARestriction() {
+        ByteString restoredKey = Operations.createKey(0, "restored");
+        WriteOperation.Builder restore = createRestoreOfRestriction(5, restoredKey).toBuilder();
+        restore.getRestoreBuilder().clearLimitSourceVersion().clearLimitReaders();
+        replica.write(restore.build());
+
+        replica.write(createPublicPut(restoredKey, 2));
+
+        StringList readers = readRow(restoredKey).getReaders();
+        KnownFailure.runAssertion(() -> assertThat(readers).isEqualTo(createReaders("hr")));
+    }
+
+    private WriteOperation createRestoreOfRestriction(long sourceVersion, ByteString restoredKey) {
+        ByteString key = Operations.createKey(0, "page");
+        replica.write(WriteOperation.newBuilder()
+                .setKey(key)
+                .setPatch(PatchDocument.newBuilder().setReaders(createReaders("hr")))
+                .setRestriction(Restriction.newBuilder().setSourceVersion(sourceVersion))
+                .build());
+        return BackupDocuments.createRestoreOperation(
+                CopyBatch.Document.newBuilder().setKey(key).setRow(readRow(key)).build(), restoredKey);
+    }
+
+    private DocumentRow readRow(ByteString key) {
+        return LogTables.decodeDocument(replica.state.readStoredRow(key));
     }
 
     @Test

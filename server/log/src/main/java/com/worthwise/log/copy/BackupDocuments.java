@@ -55,6 +55,10 @@ public final class BackupDocuments {
                 .setReplacesSources(true)
                 .setSourcesLost(row.getSourcesLost())
                 .addAllSources(DocumentRestore.listSources(row));
+        if (row.hasReaderLimit()) {
+            restore.setLimitSourceVersion(row.getReaderLimit().getSourceVersion())
+                    .setLimitReaders(row.getReaderLimit().getReaders());
+        }
         WriteOperation.Builder operation =
                 WriteOperation.newBuilder().setKey(key).setBulk(true);
         if (!row.hasHeader()) {

@@ -90,6 +90,12 @@ public final class DocumentWrites {
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
+        if (result != null
+                && result.getUnchanged()
+                && newLimit != null
+                && !newLimit.equals(previous.getReaderLimit())) {
+            return createChange(fields);
+        }
         if (result == null && ReaderRestrictions.exceedsLimit(operation, previous)) {
             result = Decision.createResult(Outcome.STALE_SOURCE_VERSION, 0);
         }
@@ -207,9 +213,7 @@ public final class DocumentWrites {
                 .setLogTimeMillis(transaction.getLogTimeMillis());
         SourceOrder.recordWrite(operation, rules.ordersFields() ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
-        if (newLimit != null) {
-            row.setReaderLimit(newLimit);
-        } else if (fields.contains(Field.READERS)
+        if (fields.contains(Field.READERS)
                 && !operation.hasRestriction()
                 && !ReaderRestrictions.precedesLimit(operation, previous)) {
             row.clearReaderLimit();
@@ -219,6 +223,9 @@ public final class DocumentWrites {
         }
         if (rules.recordsOverwrites() && operation.getRestore().getReplacesSources()) {
             OverwriteRecords.recordOverwrite(previous, row, transaction.getWallClockMillis());
+        }
+        if (newLimit != null) {
+            row.setReaderLimit(newLimit);
         }
         StoredText newText = operation.hasPut() && fields.contains(Field.TEXT) ? applyText(row) : StoredText.NONE;
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.

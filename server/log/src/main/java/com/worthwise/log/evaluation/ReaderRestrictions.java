@@ -41,9 +41,15 @@ final class ReaderRestrictions {
 
     /**
      * Returns what {@code stored} must remember after {@code operation}, so that an older write undoes no restriction, or null if
-     * that does not change. A restriction with {@code if_version} concerns only that version.
+     * a restriction does not change that. One with {@code if_version} concerns only that version.
      */
     static @Nullable ReaderLimit createLimit(WriteOperation operation, DocumentRow stored) {
+        if (operation.getRestore().hasLimitReaders()) {
+            return ReaderLimit.newBuilder()
+                    .setSourceVersion(operation.getRestore().getLimitSourceVersion())
+                    .setReaders(operation.getRestore().getLimitReaders())
+                    .build();
+        }
         Restriction restriction = operation.getRestriction();
         StringList readers = operation.getPatch().getReaders();
         if (!restriction.hasSourceVersion()

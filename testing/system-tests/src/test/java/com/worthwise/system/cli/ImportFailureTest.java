@@ -123,6 +123,16 @@ final class ImportFailureTest {
     }
 
     @Test
+    void refusesALineThatReliesOnOneThatWasTruncatedBeforeItsReaders() throws IOException {
+        String lines = "{'document_id': 'a', 'text': 'on\n{'document_id': 'a', 'text': 'two'}".replace('\'', '"');
+
+        CommandResult result = importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(result.errors()).contains("in.jsonl:2: not imported");
+        assertThat(client.getDocument(workspaceId, "a")).isEmpty();
+    }
+
+    @Test
     void exportFromBeforeADeletionChangesNoOlderField() throws IOException {
         client.putDocument(workspaceId, "a", new DocumentWrite("deleted", "", List.of("bob"), Map.of(), 5L));
         Path export = Files.writeString(

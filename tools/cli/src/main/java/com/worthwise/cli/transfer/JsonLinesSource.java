@@ -266,7 +266,10 @@ final class JsonLinesSource implements ImportSource {
     }
 
     private void recordUndecodableLine(String location, String line, Consumer<ImportRecord> uploader) {
-        if (line.length() <= MAX_LINE_LENGTH && !line.contains("\"readers\"") && !line.contains("'readers'")) {
+        // A truncated line can have had readers in its missing part.
+        boolean isTruncated =
+                line.length() > MAX_LINE_LENGTH || !line.stripTrailing().endsWith("}");
+        if (!isTruncated && !line.contains("\"readers\"") && !line.contains("'readers'")) {
             return;
         }
         Map<String, List<Object>> fields = UndecodableLines.findFields(line);
