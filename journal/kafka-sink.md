@@ -50,7 +50,16 @@ Now the quota's changes alone must fill it.
 | Release 0.2.0 | 23.1, 20.9, 21.9 | 10.9, 10.6, 11.7 |
 | Redesigned | 21.1, 23.1, 22.3 | 12.3, 13.2, 13.2 |
 
-The inserting statement took 0.8 s instead of 0.6 to 0.7 s. A workspace with a limit of 200 writes a second got 200.
+The same load was timed again after the later fixes, at `0c8e8d03`, on three cores of a machine whose load average was 46 to 197.
+
+| Sink and node | Seconds | The worker's CPU seconds | The node's CPU seconds |
+|---|---|---|---|
+| Release 0.2.0 | 33.9, 34.1, 29.3 | 11.1, 10.8, 11.6 | 32.8, 32.0, 35.2 |
+| Now | 38.6, 33.8, 26.5 | 13.0, 13.6, 12.5 | 34.1, 34.3, 32.2 |
+
+The times vary with that load by more than they differ. The worker takes about 17% more CPU, as it did after the redesign.
+
+In the first runs, the inserting statement took 0.8 s instead of 0.6 to 0.7 s. A workspace with a limit of 200 writes a second got 200.
 
 One run had two distributed workers with 400 MiB, three tasks, six partitions, 45,000 rows, 4,000 random changes, a kill and a restart. One workspace was at its quota with 14,500 changes waiting, and one had that rate.
 A third one's rows took 0.5 to 0.8 s, no page was more public than its row, and all were equal in the end. With evicted changes, the limited workspace got only about half of its rate; the cause was not examined.
