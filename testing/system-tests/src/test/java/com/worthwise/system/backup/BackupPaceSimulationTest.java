@@ -57,7 +57,7 @@ class BackupPaceSimulationTest {
         source.putPages("notes", 10);
         source.flushBackup();
 
-        source.cluster.stopNodes(source.cluster.listNodes("vector").subList(0, 1));
+        source.cluster.killNode(source.cluster.listNodes("vector").getFirst());
 
         for (int step = 0; step < 100; step++) {
             assertThat(source.getStatus().state()).isEqualTo("running");

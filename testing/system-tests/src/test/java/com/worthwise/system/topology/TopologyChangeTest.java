@@ -58,17 +58,29 @@ class TopologyChangeTest {
     @Test
     void handoverOfALeadershipIsNoProblem() {
         LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of("log.initial_partition_count", "12"));
-        String joinedName = loaded.joinNode("all");
-        String operationId = loaded.startDrain("node-1");
+        String name = "node-3";
+        loaded.cluster.stopNodes(List.of(name));
+        loaded.cluster.waitFor(Duration.ofSeconds(5));
+        loaded.cluster.startNode(name);
+        loaded.operator.waitUntilHealthy();
+        assertThat(loaded.listShards("log", "")).noneMatch(shard -> name.equals(shard.leader()));
+        // The node regains leaderships, and reports them after their former leaders have reported the loss.
+        Simulation simulation = loaded.cluster.getSimulation();
+        simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof HeartbeatRequest heartbeat
+                    && heartbeat.getNode().getName().equals(name)) {
+                simulation.schedule(Duration.ofMillis(200), () -> deliver.accept(heartbeat));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+
         for (int step = 0; step < 1500; step++) {
-            loaded.cluster.waitFor(Duration.ofMillis(20));
-            loaded.operator
-                    .findStatus("")
-                    .ifPresent(status -> assertThat(status.problems())
-                            .noneMatch(problem -> problem.kind().equals("partition_unavailable")));
+            loaded.cluster.waitFor(Duration.ofMillis(30));
+            assertThat(loaded.operator.findStatus("").orElseThrow().problems())
+                    .noneMatch(problem -> problem.kind().equals("partition_unavailable"));
         }
-        loaded.waitForSuccess(operationId);
-        assertThat(loaded.listShards("log", "")).anyMatch(shard -> joinedName.equals(shard.leader()));
+        assertThat(loaded.listShards("log", "")).anyMatch(shard -> name.equals(shard.leader()));
     }
 
     @Test
