@@ -490,3 +490,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. A second reader (a model) agrees, by reading. The damage, the seeds and the assertions are the same. The reader did not repeat the 200 seeds |
 | `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict. A second reader (a model) agrees, by reading. No assertion changed |
 | `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter. A second reader (a model) agrees, by reading. The tolerance is the same. Its reference follows the product's division, so it accepts a needless one |
+| `DeltaFaultsSimulationTest.keepsEveryPromiseDuringConstantErasure` | The test is unchanged, but its counter of rebuilds omits the [copies that start again](bugs/slow-copy-misses-erasure.md) before a deadline | Those are new, have never served, and would raise the alert for damage. Every rebuild that the counter had before still counts, also the deletion of a replica that lacks disk space. As strict. Read by a second reader (a model) |
