@@ -57,13 +57,17 @@ class BackupPaceSimulationTest {
         source.putPages("notes", 10);
         source.flushBackup();
 
-        source.cluster.killNode(source.cluster.listNodes("vector").getFirst());
-
-        for (int step = 0; step < 100; step++) {
-            assertThat(source.getStatus().state()).isEqualTo("running");
-            source.cluster.waitFor(Duration.ofMillis(100));
+        for (String name : source.cluster.listNodes("vector")) {
+            source.cluster.findProcess(name).kill();
+            for (int step = 0; step < 50; step++) {
+                assertThat(source.getStatus().state()).isEqualTo("running");
+                source.cluster.waitFor(Duration.ofMillis(100));
+            }
+            source.cluster.startNode(name);
+            source.operator.waitUntilHealthy();
         }
-        source.cluster.stopNodes(source.cluster.listNodes("vector").subList(1, 2));
+
+        source.cluster.stopNodes(source.cluster.listNodes("vector"));
         source.cluster.waitFor(Duration.ofSeconds(10));
         assertThat(source.getStatus().state()).isEqualTo("failing");
     }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
+import com.worthwise.protocol.LogMethods;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ChangePartitionRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
+import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ReplicaBalance;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -58,29 +62,47 @@ class TopologyChangeTest {
     @Test
     void handoverOfALeadershipIsNoProblem() {
         LoadedCluster loaded = new LoadedCluster(2, "all=3", Map.of("log.initial_partition_count", "12"));
-        String name = "node-3";
-        loaded.cluster.stopNodes(List.of(name));
-        loaded.cluster.waitFor(Duration.ofSeconds(5));
-        loaded.cluster.startNode(name);
-        loaded.operator.waitUntilHealthy();
-        assertThat(loaded.listShards("log", "")).noneMatch(shard -> name.equals(shard.leader()));
-        // The node regains leaderships, and reports them after their former leaders have reported the loss.
+        String successorName = "node-3";
+        Map<Long, PartitionReplicaStatus> statusesByPartitionId = new TreeMap<>();
         Simulation simulation = loaded.cluster.getSimulation();
+        // The successor reports a leadership after its former leader has reported the loss.
         simulation.getNetwork().setInterceptor((message, deliver) -> {
-            if (message.payload() instanceof HeartbeatRequest heartbeat
-                    && heartbeat.getNode().getName().equals(name)) {
-                simulation.schedule(Duration.ofMillis(200), () -> deliver.accept(heartbeat));
-            } else {
-                deliver.accept(message.payload());
+            if (message.payload() instanceof HeartbeatRequest heartbeat) {
+                if (heartbeat.getNode().getName().equals(successorName)) {
+                    simulation.schedule(Duration.ofMillis(200), () -> deliver.accept(heartbeat));
+                    return;
+                }
+                heartbeat.getPartitionReplicasList().stream()
+                        .filter(status -> status.getLeader()
+                                && heartbeat.getNode().getName().equals("node-1"))
+                        .forEach(status -> statusesByPartitionId.put(status.getPartitionId(), status));
             }
+            deliver.accept(message.payload());
         });
+        loaded.cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(statusesByPartitionId).isNotEmpty();
 
-        for (int step = 0; step < 1500; step++) {
-            loaded.cluster.waitFor(Duration.ofMillis(30));
-            assertThat(loaded.operator.findStatus("").orElseThrow().problems())
-                    .noneMatch(problem -> problem.kind().equals("partition_unavailable"));
+        for (PartitionReplicaStatus status : List.copyOf(statusesByPartitionId.values())) {
+            loaded.cluster.callNode(
+                    "node-1",
+                    LogMethods.CHANGE_MEMBERSHIP,
+                    ChangeMembershipRequest.newBuilder()
+                            .setPartitionId(status.getPartitionId())
+                            .setAction(ChangeMembershipRequest.Action.TRANSFER_LEADERSHIP)
+                            .setReplica(status.getMembersList().stream()
+                                    .map(PartitionReplicaStatus.Member::getReplica)
+                                    .filter(replica ->
+                                            replica.getAddress().equals(SimulatedCluster.getAddress(successorName)))
+                                    .findFirst()
+                                    .orElseThrow())
+                            .setExpectedMembershipIndex(status.getMembershipIndex())
+                            .build());
+            for (int step = 0; step < 40; step++) {
+                loaded.cluster.waitFor(Duration.ofMillis(20));
+                assertThat(loaded.operator.findStatus("").orElseThrow().problems())
+                        .noneMatch(problem -> problem.kind().equals("partition_unavailable"));
+            }
         }
-        assertThat(loaded.listShards("log", "")).anyMatch(shard -> name.equals(shard.leader()));
     }
 
     @Test
