@@ -142,9 +142,10 @@ final class CachedWorkspace {
         return new IndexCache.Size(reservedSize.heapBytes(), reservedSize.nativeBytes() + sectionBytes);
     }
 
-    /** Returns the bytes outside the heap of the index with one residual plane, whether or not it has them. */
-    long getRequiredBytes() {
-        return getSize().nativeBytes() + reservedChunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
+    /** Returns the size of the index with one residual plane, whether or not it has that memory. */
+    IndexCache.Size getRequiredSize() {
+        long planeBytes = reservedChunkCount * CodeIndex.estimateResidualPlaneBytes(context.codec());
+        return getSize().addSize(new IndexCache.Size(0, planeBytes), 1);
     }
 
     /** Loads about {@code chunkCount} vectors in the background. */

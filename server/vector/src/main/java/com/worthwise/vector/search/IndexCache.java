@@ -23,7 +23,7 @@ public final class IndexCache implements MemoryGovernor.Indexes {
             return heapBytes + nativeBytes;
         }
 
-        private Size addSize(Size other, int factor) {
+        Size addSize(Size other, int factor) {
             return new Size(heapBytes + factor * other.heapBytes, nativeBytes + factor * other.nativeBytes);
         }
     }
@@ -89,6 +89,12 @@ public final class IndexCache implements MemoryGovernor.Indexes {
     /** Returns the bytes that the indexes of large workspaces may take. */
     public long getCapacityBytes() {
         return Math.min(capacity.nativeBytes, maxTotalBytes);
+    }
+
+    /** Returns the part of {@link #getCapacityBytes} that {@code size} fills, on or outside the heap, whichever is the larger share. */
+    long computeCapacityShareBytes(Size size) {
+        double heapShare = (double) size.heapBytes / (double) Math.max(1, capacity.heapBytes);
+        return Math.max(size.nativeBytes, (long) (heapShare * (double) getCapacityBytes()));
     }
 
     /** Grants a new reservation only while all together stay within {@code maxNativeBytes}. A granted one may grow beyond. */

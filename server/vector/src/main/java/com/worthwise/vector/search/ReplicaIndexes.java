@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,9 +78,9 @@ public final class ReplicaIndexes {
     private boolean closed;
 
     /** An index that is not in memory. */
-    private record Refusal(long requiredBytes, long chunkCount) {
+    private record Refusal(IndexCache.Size requiredSize, long chunkCount) {
         Refusal(CachedWorkspace cached) {
-            this(cached.getRequiredBytes(), cached.getChunkCount());
+            this(cached.getRequiredSize(), cached.getChunkCount());
         }
     }
 
@@ -214,16 +215,24 @@ public final class ReplicaIndexes {
 
     /** A checkpoint is about as large as its index. Thread-safe. */
     public long estimateCheckpointBytes() {
-        return getRequiredBytes();
+        return sumRequiredSizes().nativeBytes();
     }
 
-    /** Returns the memory that the large workspaces need for their lists, first planes and document tables. Thread-safe. */
+    /**
+     * Returns the part of the node's capacity that the large workspaces need for their lists, first planes and document tables. With few
+     * dimensions or many readers, the heap is the limit. Thread-safe.
+     */
     public long getRequiredBytes() {
-        return workspaces.values().stream()
-                        .filter(CachedWorkspace::isEssential)
-                        .mapToLong(CachedWorkspace::getRequiredBytes)
-                        .sum()
-                + refusals.values().stream().mapToLong(Refusal::requiredBytes).sum();
+        return context.cache().computeCapacityShareBytes(sumRequiredSizes());
+    }
+
+    private IndexCache.Size sumRequiredSizes() {
+        return Stream.concat(
+                        workspaces.values().stream()
+                                .filter(CachedWorkspace::isEssential)
+                                .map(CachedWorkspace::getRequiredSize),
+                        refusals.values().stream().map(Refusal::requiredSize))
+                .reduce(IndexCache.Size.ZERO, (sum, size) -> sum.addSize(size, 1));
     }
 
     /** Links the checkpoints of the indexes into the copy of the database at {@code path}. Thread-safe. */

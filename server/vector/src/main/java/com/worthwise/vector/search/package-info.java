@@ -15,7 +15,7 @@
  * <h2>Memory</h2>
  *
  * <p>{@link IndexCache} grants the node's memory for indexes in this order, and the cache of extents gets the rest. A
- * replica reports the first two uses to the controller, for placement. The sizes are for a chunk of 768 dimensions.
+ * replica reports the first two uses to the controller, for placement, or the same share of the capacity as they take of its heap. The sizes are for a chunk of 768 dimensions.
  *
  * <ol>
  *   <li>The lists, the document table and the extents' document sections of a large workspace take 190 bytes, and 12 on

@@ -49,6 +49,15 @@ class IndexCacheTest {
     }
 
     @Test
+    void indexThatExceedsOnlyTheHeapIsReportedAboveTheCapacity() {
+        assertThat(reserveMemory("narrow", true, 30, 10)).isFalse();
+
+        assertThat(cache.computeCapacityShareBytes(new IndexCache.Size(30, 10)))
+                .isGreaterThan(cache.getCapacityBytes());
+        assertThat(cache.computeCapacityShareBytes(new IndexCache.Size(5, 50))).isEqualTo(50);
+    }
+
+    @Test
     void planeEvictsSmallIndexesAndYieldsToTheListsOfAnyLargeOne() {
         assertThat(reserveMemory("large", true, 1, 50)).isTrue();
         assertThat(reserveMemory("above the evictable limit", false, 1, 31)).isFalse();
