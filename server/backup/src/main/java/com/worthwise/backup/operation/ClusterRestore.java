@@ -236,7 +236,14 @@ final class ClusterRestore {
     /** The cluster of a drill gets the former cluster's later keys and limits, before its own lists replace those in the backup. */
     private CompletableFuture<Boolean> continueFinishedCluster() {
         if (hasTakenOver) {
-            return request.getTakeOver() ? takeOver.takeOverBackup(0) : CompletableFuture.completedFuture(true);
+            return new ControllerListRestore(cluster, bucket, point, point)
+                    .describeDamagedLists()
+                    .thenCompose(warning -> {
+                        keyWarning = warning;
+                        return request.getTakeOver()
+                                ? takeOver.takeOverBackup(0)
+                                : CompletableFuture.completedFuture(true);
+                    });
         }
         return restoreLists(true).thenCompose(_ -> takeOverIfRequested());
     }

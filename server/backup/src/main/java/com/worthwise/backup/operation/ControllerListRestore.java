@@ -1,5 +1,6 @@
 package com.worthwise.backup.operation;
 
+import com.google.protobuf.Empty;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.job.ReadJobs;
@@ -41,6 +42,17 @@ record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManife
                                 + ". Set them again");
     }
 
+    /** Changes nothing. Returns a sentence if an earlier attempt can have omitted a list, or an empty string. */
+    CompletableFuture<String> describeDamagedLists() {
+        List<String> problems = new ArrayList<>();
+        return readLimits(source, problems)
+                .thenCompose(_ -> ReadJobs.recordRejection(
+                        bucket.readObject(source.getApiKeys(), ApiKeyList.parser()), problems::add))
+                .thenApply(_ -> problems.isEmpty()
+                        ? ""
+                        : ". NO API KEY OR NO WORKSPACE LIMIT may have been restored: " + String.join("; ", problems));
+    }
+
     /**
      * The newest manifest is read again, because the former cluster can have revoked a key during the load. If its list is
      * damaged, any key can be revoked. The documents are then restored without keys, unless the cluster has those already. So they are if
@@ -61,8 +73,11 @@ record ControllerListRestore(RestoreCluster cluster, Bucket bucket, BackupManife
                                         .filter(ApiKey::getRevoked)
                                         .forEach(key -> keysById.put(key.getKeyId(), key))),
                         problems::add))
-                .thenCompose(_ -> {
-                    if (hasPointLists && !problems.isEmpty()) {
+                .thenCompose(_ -> cluster.callController(ControlMethods.LIST_API_KEYS, Empty.getDefaultInstance()))
+                .thenCompose(present -> {
+                    if (hasPointLists
+                            && !problems.isEmpty()
+                            && present.getApiKeysList().stream().anyMatch(key -> !key.getRevoked())) {
                         throw Tasks.createRejection(
                                 "later revocations of API keys are unknown: " + problems.getFirst());
                     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -244,8 +245,8 @@ class RestoreGuardsSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoresTheDocumentsWithoutAMissingListOfTheController(boolean lacksKeys) {
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void restoresTheDocumentsWithoutAMissingListOfTheController(boolean lacksKeys, boolean followsDrill) {
         BackupCluster source = startSource();
         source.requireSuccess("POST", "/v1/admin/keys", Map.of("name", "listed-key", "scopes", List.of("read")));
         source.requireSuccess("PUT", "/v1/admin/workspaces/listed-limit/limits", Map.of("max_chunks", 1));
@@ -255,6 +256,9 @@ class RestoreGuardsSimulationTest {
                         .removeIf(object -> object.toStringUtf8().contains(lacksKeys ? "listed-key" : "listed-limit")))
                 .isTrue();
         BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL);
+        if (followsDrill) {
+            target.restoreBackup(DRILL);
+        }
 
         assertThat(target.restoreBackup(TAKE_OVER))
                 .contains(lacksKeys ? "NO API KEY WAS RESTORED" : "NO WORKSPACE LIMIT WAS RESTORED", "is missing");
@@ -262,6 +266,7 @@ class RestoreGuardsSimulationTest {
         assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
         assertThat(target.requireSuccess("GET", "/v1/admin/keys", null).required("keys"))
                 .hasSize(lacksKeys ? 0 : 1);
+        assertThat(target.restoreBackup(TAKE_OVER)).contains("NO API KEY OR NO WORKSPACE LIMIT", "is missing");
     }
 
     @ParameterizedTest
