@@ -57,10 +57,13 @@ The base latency was the hard part. Most of these showed in the model of `Admiss
 
 ## Open
 
-- In the model, with pauses of 50 to 100 ms, accepted searches take about 200 ms at p99, and up to 500 ms for some seconds, because the hottest node is always busy.
-- A flood below twice a workspace's earlier rate is held only at the ordinary target. A flood over many workspaces is an ordinary overload.
+- [The slowest requests in an overload](bugs/slow-requests-in-an-overload.md#open).
+- A flood below twice a workspace's earlier rate is held only at the ordinary target. A flood over many workspaces is an ordinary overload. Dropping the comparison would leave a regular workspace throttled.
 - Fairness is by time in the slots and by the size of bodies. The stores' work after an acknowledgment counts only once they lag.
 - The query embedder keeps its own queue and `SaturationDetector`, because bursts at an idle embedder must start at once.
 - In two runs of a flood at twice the query embedder's rate, 19 and 0 of the others' 600 searches failed, the first on a busier machine, with a p99 of 1.9 and 1.5 s. Counting the embedding in the flow's latency gave
   0 and 1.0 s, but refused a busy workspace at a slow embedder with capacity (`QueryFloodSimulationTest`), so it was not kept.
-- A flood of 27,000 patches of readers waited up to 24 s in its own queue, and 3% got 429 from the memory of their pool.
+- Floods of one workspace on three nodes that shared six cores, after their first 4 s, at `0f1bfad8`: the others' search p99 was 53 to 59 ms alone, and 49 to 51 beside 9,000 deletes or patches or 3,000 searches a second. Beside 9,000 small puts it was 49 in one run and 417 in another, and
+  beside 3,000 puts of 8 KB, which followed them, 342 and 1,052. None of their requests was refused, and their edits were searchable within 3.4 s at p99 in the first of those runs.
+- An import is acknowledged before the stores do its work, so the searches of its workspace get 429 first. The gateway's pacing of bulk writes would not have helped in `hot-split`: by calculation, its smallest window carries more than the 3,000 chunks a second of that import.
+- A burst at several gateways gets a whole bucket at each. An exact bound needs a round trip for each request, or a smaller burst at one gateway.

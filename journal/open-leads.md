@@ -43,9 +43,7 @@ been shown are in the [README](../README.md#known-issues).
 - On 21 machines, an import of 100,000 chunks/s was never slowed, while its workspace's searches had a p99 of 0.3 to 1.5 s. No rule lets an import yield to slow searches on a vector node. The worst intervals followed [uneven splits](bugs/split-is-followed-by-many-moves.md).
 - `compact` took 462 s for a vector shard of 3 million chunks on an idle node. By reading, that is the new codebook and the rebuild, which get an eighth of the cores.
 - The first keyword search after a restart of all nodes was once `partial` without hits, at a load average of 120. Four further restarts were complete.
-- A page of 4 MiB of CJK text took 18 s to become searchable on an overloaded machine. Its analysis runs on the text replica's loop.
 - `lag_ms` was once 15 s during a blocked fsync.
-- Under overload, missed heartbeats mark nodes `down` and move leaders: 25 times in one run, and 24 with `bf7e083`.
 - `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
 - A controller election happened seconds after a local cluster had become healthy.
@@ -59,4 +57,4 @@ Independent testers (models) left these without a script.
   It was left, because `verify` promises only that comparison.
 - A backward clock step about as long as an earlier outage shifts `restore --at`, by reading. It is left because the manifests are then the same as after a restart with a wrong clock and its correction, where the shift is right.
 - `backup verify` skips `witness/`.
-- On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded. By reading, a collector pause of over 400 ms still causes an election, and new connections are accepted on the HTTP threads.
+- On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.

@@ -14,7 +14,7 @@ idle workspaces for the backlog of others.
 `ShardBacklogTest.workspaceThatAReportOmitsKeepsItsCountUpToTheSmallestListedOne`.
 
 **Cost.** Up to one more entry a second while a shard is silent or far behind, and one more control row. An election can still forget the last
-second's puts, and the counts of all but the 1,024 heaviest workspaces of a shard. The partition's total covers those workspaces.
+second's puts, and the counts of all but the 1,024 heaviest workspaces of a shard. The partition's total covers those workspaces (`BackpressureTest.electionResetsNo*`, expected to fail). A summary of all would be an entry without a bound, each second.
 
 **Failed attempt** at that last second (`BackpressureTest.electionRightAfterThePutsDoesNotResetABound`, expected to fail). The new leader added the changes in its feed
 cache since the last tick. That test then passed. But reports are not in the log, so the leader also counted chunks that were already embedded, and answered `BACKLOG_FULL` for an empty backlog.

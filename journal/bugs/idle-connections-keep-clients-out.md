@@ -18,6 +18,6 @@ which we measured 2.6, or an estimated 64 KiB with TLS. Once they hold three eig
 | 10 with a key after 6,000 idle ones without | All get 429 | All are served |
 
 **Cost.** Thousands of idle connections reduce the memory for requests. During a flood without keys, a monitor's connection can be closed.
-One key can still take all descriptors of a process whose limit is low.
+One key could still take all descriptors of a process whose limit is low. A connection in the last eighth of them now closes after its response, which only the unit test has shown.
 
 **Test.** `ConnectionLimitTest`.

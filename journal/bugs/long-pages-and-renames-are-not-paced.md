@@ -15,6 +15,7 @@
 | Renames | 0 of 360 | 1,230 |
 | CJK pages | 5 of 300 | 12,698 |
 
-A replica still analyzes one page in one task, so its other workspaces wait for that page.
+A replica still analyzes one page in one task, so its other workspaces wait for that page. Four fifths of that time went to word filters that change no CJK token. `CjkBypass` now skips them, which lowers the CPU time for 2 MB
+from 1.4 s to 0.4. The script then had 0 of 300 late edits, and a highest `lag_ms` of 1,614.
 
-**Tests.** `LongPagePacingTest`.
+**Tests.** `LongPagePacingTest` and `CjkBypassTest`.

@@ -13,6 +13,6 @@ workspaces are still served. A key that holds little may use half of the reserve
 among them, since one workspace could use up the key's share.
 
 **Cost.** Such an application can use 87.5% of `gateway.max_in_flight_bytes`. While one key holds that much, a request of another key that needs
-over a sixteenth of the pool still gets 429.
+over a sixteenth of the pool still gets 429 (`pausedPutsInManyWorkspacesLeaveMemory*`, expected to fail).
 
 **Test.** `SlowTenantSimulationTest.pausedPutsInManyWorkspacesOfOneKeyKeepNobodyElseOut`.
