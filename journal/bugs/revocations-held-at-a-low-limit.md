@@ -11,6 +11,8 @@ made it look like a flood, which is held at one request.
 
 **What remains.** With 500 readers each, those nodes serve about 1,200 a second at any limit, with a flat profile. A higher rate queues until the gateway's memory is full, and then gets 429, as the manual says. No admission can serve more than the capacity for good.
 
+With the final target, beside another cluster on the same cores, the script with 500 readers still had a p99 of 24 s, and 2.3% got 429. With writes of 330 ms, an independent tester (a model) saw a burst wait for up to 11 s.
+
 **Failed attempt.** A target of 400 ms served no more of those. It let four times as many parsed requests hold memory, so more got 429.
 
 **Cost.** Beside such a flood, the searches of others took about 200 ms at p99 instead of 53.

@@ -13,7 +13,7 @@
 | At a median of 45 or 90 ms, the slowest searches took 300 ms and more | The targets of reads are halved meanwhile |
 | The gateway with the highest latency went to its lowest limit, and the others took its share | `GatewayLoads` gives each a floor of three quarters of the mean limit, or no limit while most have none |
 | An HTTP thread ran for 28% of the time and waited for a core for 55%. On nine machines those were 32% and 54% | One thread for two cores instead of four, and at least two |
-| With a few dozen workspaces, all flows became busy, and the shared limits got no samples | Many busy flows together steer them |
+| With a few dozen workspaces, all flows became busy, and the shared limits got no samples | Many busy flows together steer them, which [does not suffice](#open) |
 
 **Result** at 9,000 edits/s. Each row is one run, and only the first and the last two had a backup.
 
@@ -25,15 +25,16 @@
 | Shortly before `eab12699`, on a corpus that the deletes drained | 300 | 4,259 | 586 | 630 |
 | `eab12699`, with 5% deletes and 14% new pages | 300 | 3,912 | 673; **140 to 147** | 534 |
 
-**Tests.** `AdmissionControlTest`: `threeTimesTheCapacity*` with a p99 of 200 ms again, `gatewayOnASlowMachine*` and `overloadThatMakesEveryWorkspaceBusy*`, whose p99 was 20 s. The slow host was checked in that model only, where a mean delay of 100 ms still gets 0.02% refused.
+**Tests.** `AdmissionControlTest`: `threeTimesTheCapacity*` with a p99 of 200 ms again, and `gatewayOnASlowMachine*`. The slow host was checked in that model only, where a mean delay of 100 ms still gets 0.02% refused.
 
-**Cost.** Two numbers in each heartbeat, and more threads. The first version compared a request's arrival with the time of the latest heartbeat, and so refused some below the capacity, which `FailoverSimulationTest` found.
+**Cost.** Two numbers in each heartbeat, and more threads. The first version compared a request's arrival with the time of the latest heartbeat, and so refused some below the capacity, which `FailoverSimulationTest` found. The figures above include that bug. That test also showed that a limit engaged when the arrivals stopped, because only slow requests remained to complete. It no longer does.
 
 ## Open
 
 - **The limits are missed over five minutes.** The slow requests wait before a gateway reads them, in episodes in which the generator uses all of its 3,333 connections to a gateway. We suspect that a pause makes clients open connections, whose TLS handshakes delay the others.
   A pause of the generator for 300 ms, with its connections open, had no lasting effect.
 - **A thread for the handshakes did not help,** and was reverted (`git log --grep="TLS handshakes"`). Its one run of 300 s had a p99 of 2,810 ms, with a generator that stalled for 0.6 s. With that build and one node killed for 70 of 150 s, 2,914 edits/s were served at a p99 of 3,508 ms. Two searches got 503, and 38 writes 504.
+- With 24 equal workspaces, the model had a p99 of 20 s, and still has 3 to 8 s (`overloadThatMakesEveryWorkspaceBusy*`). That test passed only while the bug of the heartbeat refused requests early.
 - The first 8 s of a rising overload count as a burst, so requests wait for seconds (`AdmissionControlTest.firstSeconds*`). A cold cluster then also answers 503.
 
 ## Leads that needed no fix

@@ -460,7 +460,9 @@ public final class AdmissionControl {
                 updateLimit(flow.queue, factor * ticket.kind.targetDelayNanos, nowNanos);
             }
             // A slow node alone takes many flows just above their first limit.
-            boolean heavy = flow.requestCount > 2 * ticket.kind.initialLimit || isShedding(nowNanos);
+            boolean heavy = flow.requestCount > 2 * ticket.kind.initialLimit
+                    || isShedding(nowNanos)
+                    || Double.isFinite(gatewayQueue.limit.getLimit());
             if (!heavy
                     || busyFlows.size() < MANY_BUSY_FLOW_COUNT
                     || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {

@@ -340,6 +340,10 @@ final class DelayLimit {
                     || (!reached && !overloaded && !isLatencyRising(nowNanos))) {
                 return;
             }
+            if (!reached && !overloaded && runningCount < peakCount / 2) {
+                // When the arrivals stop, only the slowest requests remain to complete.
+                return;
+            }
             if (!reached) {
                 // By Little's law, this many running requests have caused the latency that was measured.
                 usedLimit =
