@@ -514,7 +514,7 @@ public final class AdmissionControl {
         boolean othersActive = !flow.key.workspaceId().equals(lastWorkspaceId)
                 || nowNanos - lastOtherArrivalNanos < OTHERS_ACTIVE_NANOS;
         boolean yields = queue.isFlooded() || (othersActive && !flow.key.kind().revokesAccess());
-        boolean needless = queue.isFlooded() && flow.key.kind().revokesAccess() && queue.limit.wasDropFutile();
+        boolean needless = queue.isFlooded() && !flow.key.kind().isRead() && queue.limit.wasDropFutile();
         boolean flooding = !needless
                 && queue.isOverloaded(nowNanos)
                 && queue.getSurge() >= (yields ? FLOOD_DEMAND : LONE_FLOOD_DEMAND);

@@ -51,7 +51,7 @@
  *
  * <p>Other workspaces wait in the same cores and disks as a flow's running requests. So an overloaded flow that offers twice its highest
  * recent rate beside other workspaces, or five times alone or with revocations, gets a target of 10 ms, or a quarter above its latency at the lowest limit.
- * That ends when its rate falls, or for revocations if the lowest limit has not lowered their latency. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
+ * That ends when its rate falls, or for writes if the lowest limit has not lowered their latency. The rate that it is compared with doubles every 30 s, so a flow that the cluster could serve by now
  * gets another trial. The log names it, and {@code worthwise_gateway_throttled_flows} counts the overloaded flows.
  *
  * <p>journal/admission-control.md has the measurements and the designs that failed.

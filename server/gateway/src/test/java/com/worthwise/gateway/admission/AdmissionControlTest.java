@@ -247,6 +247,25 @@ class AdmissionControlTest {
     }
 
     @Test
+    void burstOfPutsOnSlowDisksDoesNotStayThrottled() {
+        sendBurstOnSlowDisks(RequestKind.PUT);
+
+        List<Outcome> puts = select(20, 60, request -> request.workspaceId().equals("large"));
+        assertThat(countServed(puts)).isEqualTo(puts.size()).isGreaterThan(60_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the burst counts as a flood until its lowest limit has been tested",
+            withExceptions = KnownFailure.class)
+    void burstOfRestrictionsOnSlowDisksDoesNotWait() {
+        sendBurstOnSlowDisks(RequestKind.RESTRICTION);
+
+        KnownFailure.runAssertion(() -> assertThat(computePercentile(select(10, 20, RequestKind.RESTRICTION), 99))
+                .isLessThan(2000));
+    }
+
+    @Test
     void pauseOfTwoSecondsRefusesNothing() {
         startLoad(CAPACITY / 2, 30, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
@@ -260,6 +279,14 @@ class AdmissionControlTest {
 
         assertThat(outcomes).allMatch(Outcome::served);
         assertThat(computePercentile(select(13, 16, _ -> true), 99)).isLessThan(200);
+    }
+
+    private void sendBurstOnSlowDisks(RequestKind kind) {
+        extraLatencyNanos = 300 * MILLI;
+        startLoad(CAPACITY / 10, 60, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        startLoad(1600, 50, _ -> new Request("large", 0, kind, WRITE_WORK_NANOS / 4));
+        simulation.runFor(Duration.ofSeconds(60));
     }
 
     /** One workspace has 8% of the requests, and the others follow a power law. */
