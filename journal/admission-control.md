@@ -33,6 +33,17 @@ The second build took requests that were refused for memory after their admissio
 One run of 300 s at 33,000 edits/s, three times a rate that had no errors, served 15,802. Served searches took 97 ms at p50 and **786** at p99, and refusals 52 and **1,019**. No revocation was refused, but
 [19,840 writes timed out](bugs/deletes-wait-behind-their-own-limit.md). The gateways' limits ended between 9 and 1,679, and they refused from 103,000 to 1,242,000 requests each.
 
+Would the later fixes hold there, also beside a lost zone? `c08f2455` ran on new machines, with the production profile but no backup, one earlier edit for a page, and `placement.min_free_disk=1GiB`. The hosts withheld 5 to 45% in the last run. Each is one run, and none had a wrong answer.
+
+| Edits/s offered; seconds | Fault | Served | Served search p50, p99 in ms | Refusal p99 in ms | Other results |
+|---|---|---|---|---|---|
+| 9,000; 120 | | 9,000 | 44, **359** | 2,972 | **0.075%** errors, against 1.1% before |
+| 33,000; 300 | | 18,499 | 72, **642** | **615** | No write timed out, and no node was `down` |
+| 33,000; 150 | A zone is cut off for 60 s | 13,051 | 73, **570** | **534** | **One running node was marked `down`**, 36 s after the cut had ended. `status` was healthy within a minute of the end |
+| 6,000; 170 | The same | 5,845 | 41, **473** | 3,619 | At the other zones' gateways, **182** searches and 1,969 writes failed. **48.9 s** of searches were degraded, and **14.1 s** of writes. In the 40 s before the cut, 13.6 s and 0 |
+
+So the latency limits are still missed. They were missed without an overload too, so these runs cannot separate the admission's share from that of the hosts.
+
 ## Options
 
 | Option | Outcome |

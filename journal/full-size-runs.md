@@ -35,7 +35,7 @@ benchmarks/large-workspace $HOST $DIRECTORY hot-split --scale 1 --write-rate 200
 
 - Without `--external-faults`, the import's refusals would be a second violation.
 - Erasure was on, but at its default of 24 hours no node completed a pass. In the first run, a replica of 8.7 million chunks lacked the disk space for its erasure after the traffic, and was copied again.
-- In the first run, a split set off moves that made the next one wait for up to five minutes. The second run has the planner's fix.
+- In the first run, a split set off moves that made the next one wait for up to five minutes. The second run has [the planner's fix](bugs/split-is-followed-by-many-moves.md).
 - Nearly all 429s fell into the first two minutes, while one vector shard on two machines took the import and 250 searches a second. [The import is not slowed first](admission-control.md#open).
 - Most `partial` responses came during the import. In one sample of 20 s, most vector machines were half idle, and the most refused reads belonged to a machine that lost 51% to its host and to its peer. Idle hosts are needed to separate the import's effect from theirs.
 
@@ -91,7 +91,7 @@ Three figures in a cell are the median machine, the one at 90% and the last. The
 | Failed writes; violations | 2,968; 0 | 112; 0 | |
 | `verify` afterwards: seconds; differences | 606; 0 | 1,277; 0 | |
 
-- **At a billion, the index of two shards of 10.5 million chunks did not fit the heap, and the planner did not know.** Their nodes scanned 4.8 million sign codes for a search, and most searches of that workspace were `partial`. `c08f2455` reports that share. This run was not repeated, and the workspace's slow edits were not traced.
+- **At a billion, the index of two shards of 10.5 million chunks did not fit the heap, and [the planner did not know](bugs/planner-ignores-the-heap-of-indexes.md).** Their nodes scanned 4.8 million sign codes for a search, and most searches of that workspace were `partial`. `c08f2455` reports that share. This run was not repeated, and the workspace's slow edits were not traced.
 - At 252 million, leaders were elected within a second, and every replica was replaced after 149 s. The writes degraded 10 s after the loss, when the remaining node of a shard of the largest workspace was found slow.
 - `verify` has a long tail: a third of its time at a billion went to the last ten key ranges.
 

@@ -15,6 +15,7 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.runtime.format.StoredFormat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,14 +86,15 @@ final class RollingRestartTest {
                     .replicas()
                     .getFirst()
                     .node();
-            assertThat(cluster.getLogFile(metadataNode)).content().doesNotContain("format=metadata_rows");
+            String migration = "format=metadata_rows source_version=" + StoredFormat.METADATA_ROWS.getNewestVersion();
+            assertThat(cluster.getLogFile(metadataNode)).content().doesNotContain(migration);
             cluster.stopNode(metadataNode);
             Files.writeString(optionsFile, "");
             assertThatThrownBy(() -> cluster.startNode(metadataNode)).hasMessageContaining("run the release");
             Files.writeString(optionsFile, nextReleaseOptions);
             cluster.startNode(metadataNode);
             assertThat(cluster.waitUntilReady(metadataNode, TIMEOUT)).isTrue();
-            assertThat(cluster.getLogFile(metadataNode)).content().contains("format=metadata_rows");
+            assertThat(cluster.getLogFile(metadataNode)).content().contains(migration);
         });
     }
 
