@@ -65,7 +65,7 @@ public final class VectorBackup implements BackupReplica {
     /** When an erasure first waited for the loaded vectors, or {@code Long.MAX_VALUE}. */
     private long erasureWaitStartMillis = Long.MAX_VALUE;
 
-    /** True if no restore has loaded vectors since the rebuild of this replica. */
+    /** True if no restore has loaded vectors since this replica was rebuilt, or opened with rows. */
     private volatile boolean loadedByRebuild;
 
     public VectorBackup(ReplicaHandle replica, NodeContext node, String modelIdentity, VectorBackupContext context) {
@@ -75,6 +75,8 @@ public final class VectorBackup implements BackupReplica {
         this.modelIdentity = modelIdentity;
         journal = node.backupJournals().createJournal();
         hasLoadedVectors = hasRestoredRow();
+        // A restart forgets their origin. If a restore still runs, an erasure only makes it embed the rest again.
+        loadedByRebuild = replica.getAppliedVersion() > 0;
         lastUseMillis = environment.getClock().getMonotonicMillis();
     }
 

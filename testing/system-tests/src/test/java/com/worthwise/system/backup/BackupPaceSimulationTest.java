@@ -186,6 +186,26 @@ class BackupPaceSimulationTest {
     }
 
     @Test
+    void compactionDoesNotWaitForLeftoverVectorsAfterARestart() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putDocument("notes", SECRET, Map.of("text", "a page"));
+        String time = source.flushBackup();
+        source.dropJobs(job -> job.hasUnload());
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        source.restartNode("node-1");
+        source.requireSuccess("DELETE", "/v1/workspaces/notes", null);
+
+        String compactionId = source.startOperation("compactions", Map.of());
+        source.cluster.waitFor(Duration.ofMinutes(1));
+
+        assertThat(source.waitForOperation(compactionId, _ -> true)
+                        .orElseThrow()
+                        .state())
+                .isEqualTo("succeeded");
+        assertThat(listPathsWithSecret(source)).isEmpty();
+    }
+
+    @Test
     void editsThatUseLeftoverVectorsDoNotBlockAnErasure() {
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
         source.putDocument("notes", "page", Map.of("text", "unchecked"));
