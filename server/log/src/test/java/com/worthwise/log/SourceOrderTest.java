@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -102,13 +103,52 @@ final class SourceOrderTest {
     void restoreFromAnExportKeepsTheSourceVersionOfARestriction() {
         ByteString restoredKey = Operations.createKey(0, "restored");
         WriteOperation.Builder restore = createRestoreOfRestriction(5, restoredKey).toBuilder();
-        restore.getRestoreBuilder().clearLimitSourceVersion().clearLimitReaders();
+        restore.getRestoreBuilder().clearReaderLimits();
         replica.write(restore.build());
 
         replica.write(createPublicPut(restoredKey, 2));
 
         StringList readers = readRow(restoredKey).getReaders();
         KnownFailure.runAssertion(() -> assertThat(readers).isEqualTo(createReaders("hr")));
+    }
+
+    /** With more than four restrictions, a page may have fewer readers than in source order, but never more. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void anyOrderOfPutsAndRestrictionsGivesTheReadersOfTheSourceOrder(int restrictionCount) {
+        SplittableRandom random = new SplittableRandom(restrictionCount);
+        for (int round = 0; round < 200; round++) {
+            List<WriteOperation.Builder> operations = new ArrayList<>();
+            for (int version = 1; version <= restrictionCount; version++) {
+                StringList readers = StringList.newBuilder()
+                        .addAllValues(Stream.of("a", "b", "c", "d", "e", "f")
+                                .filter(_ -> random.nextInt(5) > 0)
+                                .toList())
+                        .build();
+                operations.add(WriteOperation.newBuilder()
+                        .setPatch(PatchDocument.newBuilder().setReaders(readers))
+                        .setRestriction(Restriction.newBuilder().setSourceVersion(2L * version)));
+                if (version == 1 || random.nextInt(3) == 0) {
+                    operations.add(createPublicPut(ByteString.EMPTY, 2 * version + 1).toBuilder());
+                }
+            }
+            ByteString referenceKey = Operations.createKey(0, "reference " + round);
+            operations.forEach(
+                    operation -> replica.write(operation.setKey(referenceKey).build()));
+            ByteString key = Operations.createKey(0, "shuffled " + round);
+            Collections.shuffle(operations, random);
+            operations.forEach(operation -> replica.write(operation.setKey(key).build()));
+
+            List<String> expected = readRow(referenceKey).getReaders().getValuesList();
+            List<String> readers = readRow(key).getReaders().getValuesList();
+            if (restrictionCount == 4) {
+                assertThat(readers).as("%s", operations).isEqualTo(expected);
+            } else {
+                assertThat(expected.contains("*") || expected.containsAll(readers))
+                        .as("%s", operations)
+                        .isTrue();
+            }
+        }
     }
 
     private WriteOperation createRestoreOfRestriction(long sourceVersion, ByteString restoredKey) {

@@ -54,11 +54,8 @@ public final class BackupDocuments {
                 .setOverwrite(true)
                 .setReplacesSources(true)
                 .setSourcesLost(row.getSourcesLost())
-                .addAllSources(DocumentRestore.listSources(row));
-        if (row.hasReaderLimit()) {
-            restore.setLimitSourceVersion(row.getReaderLimit().getSourceVersion())
-                    .setLimitReaders(row.getReaderLimit().getReaders());
-        }
+                .addAllSources(DocumentRestore.listSources(row))
+                .addAllReaderLimits(row.getReaderLimitsList());
         WriteOperation.Builder operation =
                 WriteOperation.newBuilder().setKey(key).setBulk(true);
         if (!row.hasHeader()) {

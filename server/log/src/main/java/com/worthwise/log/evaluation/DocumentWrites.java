@@ -1,7 +1,6 @@
 package com.worthwise.log.evaluation;
 
 import com.worthwise.log.message.DocumentRow;
-import com.worthwise.log.message.ReaderLimit;
 import com.worthwise.log.message.SourceVersion;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
@@ -17,11 +16,13 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.ReaderLimit;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult;
 import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,8 @@ public final class DocumentWrites {
     private final TextStatus textStatus;
     private final WorkspaceRow workspace;
     private final DocumentRow previous;
-    private final @Nullable ReaderLimit newLimit;
+    private final List<ReaderLimit> limits;
+    private final boolean changesLimits;
 
     DocumentWrites(WriteTransaction transaction, WriteOperation operation, TextStatus textStatus) {
         this.transaction = transaction;
@@ -44,11 +46,14 @@ public final class DocumentWrites {
         rules = transaction.getRules();
         workspace = transaction.readWorkspace(Keys.getWorkspaceKey(operation.getKey()));
         previous = transaction.readDocument(operation.getKey());
-        newLimit = rules.recordsOverwrites() ? ReaderRestrictions.createLimit(operation, previous) : null;
+        limits = rules.recordsOverwrites()
+                ? ReaderLimits.listLimitsAfter(operation, previous)
+                : previous.getReaderLimitsList();
+        changesLimits = !limits.equals(previous.getReaderLimitsList());
         // A document that was never put has no readers to narrow, so it gets those of the limit.
-        this.operation = operation.hasRestriction() && (newLimit == null || previous.hasReaders())
+        this.operation = operation.hasRestriction() && (!changesLimits || previous.hasReaders())
                 ? ReaderRestrictions.narrowPatch(operation, previous)
-                : ReaderRestrictions.limitWrite(operation, previous);
+                : ReaderLimits.limitWrite(operation, previous);
     }
 
     Decision evaluateOperation() {
@@ -69,7 +74,7 @@ public final class DocumentWrites {
                             .build());
         }
         if (operation.hasRestriction()
-                && newLimit == null
+                && !changesLimits
                 && operation.getPatch().getReaders().equals(previous.getReaders())) {
             // A document that was never written has no version of its own.
             return new Decision.Unchanged(DocumentRestore.createUnchangedResult(previous).toBuilder()
@@ -90,13 +95,10 @@ public final class DocumentWrites {
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
-        if (result != null
-                && result.getUnchanged()
-                && newLimit != null
-                && !newLimit.equals(previous.getReaderLimit())) {
+        if (result != null && result.getUnchanged() && operation.getRestore().getReplacesSources() && changesLimits) {
             return createChange(fields);
         }
-        if (result == null && ReaderRestrictions.exceedsLimit(operation, previous)) {
+        if (result == null && ReaderLimits.exceedsLimits(operation, previous)) {
             result = Decision.createResult(Outcome.STALE_SOURCE_VERSION, 0);
         }
         if (result != null) {
@@ -213,19 +215,12 @@ public final class DocumentWrites {
                 .setLogTimeMillis(transaction.getLogTimeMillis());
         SourceOrder.recordWrite(operation, rules.ordersFields() ? fields : EnumSet.allOf(Field.class), previous, row);
         applyFields(operation, fields, row);
-        if (fields.contains(Field.READERS)
-                && !operation.hasRestriction()
-                && !ReaderRestrictions.precedesLimit(operation, previous)) {
-            row.clearReaderLimit();
-        }
+        row.clearReaderLimits().addAllReaderLimits(limits);
         if (operation.hasRestore()) {
             DocumentRestore.completeRow(operation, previous, row);
         }
         if (rules.recordsOverwrites() && operation.getRestore().getReplacesSources()) {
             OverwriteRecords.recordOverwrite(previous, row, transaction.getWallClockMillis());
-        }
-        if (newLimit != null) {
-            row.setReaderLimit(newLimit);
         }
         StoredText newText = operation.hasPut() && fields.contains(Field.TEXT) ? applyText(row) : StoredText.NONE;
         // Entries of earlier releases have no if_unchanged_since, so they replay as other replicas have applied them.

@@ -12,7 +12,7 @@ public final class OverwriteRecords {
 
     /** Records in {@code row}, which has its new version and sources, that a restore has overwritten {@code previous}. */
     public static void recordOverwrite(DocumentRow previous, DocumentRow.Builder row, long wallClockMillis) {
-        row.setOverwrittenVersion(row.getVersion()).clearReaderLimit();
+        row.setOverwrittenVersion(row.getVersion());
         DocumentRow restored = row.build();
         long maxSourceVersion = LostSources.hasLostSources(previous)
                 ? Long.MAX_VALUE
