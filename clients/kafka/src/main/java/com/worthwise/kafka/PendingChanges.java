@@ -177,6 +177,15 @@ final class PendingChanges {
                 PendingChange::getResumeOffset);
     }
 
+    /** Returns the first offset in each partition of a delete, or of a change whose page is not restricted. */
+    Map<TopicPartition, Long> findUnrestrictedOffsets() {
+        return findFirstOffsets(
+                changesByKey.values().stream()
+                        .filter(pending ->
+                                pending.restriction != null || pending.key.kind() == PendingChange.Kind.DELETE),
+                PendingChange::getResumeOffset);
+    }
+
     Map<TopicPartition, SortedSet<Long>> listOffsets() {
         return changesByKey.values().stream()
                 .collect(Collectors.groupingBy(

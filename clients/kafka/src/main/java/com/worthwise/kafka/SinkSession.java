@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** The state of a started task: which records are new, where the consumer reads next, and which offsets may be committed. */
 final class SinkSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SinkSession.class);
+    private static final long RETENTION_CHECK_INTERVAL_MILLIS = 10_000;
 
     /** @param maxPendingBytes see {@link PendingChanges} */
     record Environment(
@@ -44,6 +45,7 @@ final class SinkSession {
     private final PendingChanges pending;
     private final ReplayTracker replays;
     private final ChangeFeed feed;
+    private final RetentionCheck retention;
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
 
     /** From the committed offset of each partition that {@link #openPartitions} has checked. */
@@ -59,6 +61,7 @@ final class SinkSession {
     private long pollMillis;
 
     private long returnMillis;
+    private long retentionCheckMillis;
 
     SinkSession(SinkSettings settings, SinkTaskContext context, Environment environment) {
         this.settings = settings;
@@ -66,6 +69,8 @@ final class SinkSession {
         broker = environment.broker();
         monotonicMillis = environment.monotonicMillis();
         returnMillis = monotonicMillis.getAsLong();
+        retentionCheckMillis = returnMillis;
+        retention = new RetentionCheck(broker);
         mapper = new RecordMapper(settings);
         pending = new PendingChanges(environment.maxPendingBytes());
         replays = new ReplayTracker(environment.wallClock(), settings.replayTimeout());
@@ -83,6 +88,7 @@ final class SinkSession {
         try {
             openPartitions();
             acceptRecords(records);
+            checkRetention();
             feed.retryChanges();
             feed.checkVersions(partition -> getCursor(partition).hasEnded());
             pending.evictChanges();
@@ -101,9 +107,11 @@ final class SinkSession {
             Map<TopicPartition, OffsetAndMetadata> workerOffsets) {
         Map<TopicPartition, Long> firstOffsets = pending.findFirstOffsets();
         Map<TopicPartition, Long> replayOffsets = pending.findReplayOffsets();
+        Map<TopicPartition, Long> unrestrictedOffsets = pending.findUnrestrictedOffsets();
         replays.findFirstOffsets().forEach((partition, offset) -> {
             firstOffsets.merge(partition, offset, Math::min);
             replayOffsets.merge(partition, offset, Math::min);
+            unrestrictedOffsets.merge(partition, offset, Math::min);
         });
         Map<TopicPartition, SortedSet<Long>> pendingOffsets = pending.listOffsets();
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
@@ -120,14 +128,22 @@ final class SinkSession {
                 if (!replayOffsets.containsKey(partition)) {
                     ranges = ranges.appendRanges(getInheritedRanges(partition), nextOffset);
                 }
-                offsets.put(partition, new OffsetAndMetadata(offset, ranges.formatMetadata()));
+                offsets.put(
+                        partition,
+                        new OffsetAndMetadata(
+                                offset,
+                                ranges.formatMetadata()
+                                        + retention.formatMetadata(
+                                                partition, offset, unrestrictedOffsets.get(partition))));
             } else if (committedOffsetsByPartition.containsKey(partition)) {
                 // The worker would commit this offset without its metadata.
                 offsets.put(
                         partition,
                         new OffsetAndMetadata(
                                 committedOffsetsByPartition.get(partition),
-                                getInheritedRanges(partition).formatMetadata()));
+                                getInheritedRanges(partition).formatMetadata()
+                                        + retention.formatMetadata(
+                                                partition, committedOffsetsByPartition.get(partition), null)));
             }
         });
         return offsets;
@@ -135,6 +151,7 @@ final class SinkSession {
 
     /** Forgets {@code partition}, which its next task reads from the committed offset. */
     void removePartition(TopicPartition partition) {
+        retention.removePartition(partition);
         inheritedRanges.remove(partition);
         committedOffsetsByPartition.remove(partition);
         if (cursors.remove(partition) != null) {
@@ -154,33 +171,35 @@ final class SinkSession {
         Map<TopicPartition, Long> startOffsets = broker.readStartOffsets(partitions);
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata committed = committedOffsets.get(partition);
+            long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+            retention.addPartition(partition, committed, startOffset);
             FinishedRanges ranges = FinishedRanges.NONE;
             if (committed != null) {
-                ranges = FinishedRanges.parseMetadata(committed.metadata());
-                checkRetention(
-                        partition, committed.offset(), Objects.requireNonNull(startOffsets.get(partition)), ranges);
+                ranges = FinishedRanges.parseMetadata(RetentionCheck.removeSuffix(committed.metadata()));
+                if (startOffset > ranges.skipRanges(committed.offset())) {
+                    LOGGER.error(
+                            "retention has removed refused changes before partition={} offset={}."
+                                    + " Their pages stay restricted until their rows change",
+                            partition,
+                            startOffset);
+                }
                 committedOffsetsByPartition.put(partition, committed.offset());
             }
             inheritedRanges.put(partition, ranges);
         }
     }
 
-    /** Throws {@link ConnectException} if a page may be public because the records from {@code unreadOffset} have expired. */
-    private static void checkRetention(
-            TopicPartition partition, long unreadOffset, long startOffset, FinishedRanges ranges) {
-        if (startOffset > Math.max(unreadOffset, ranges.getEndOffset())) {
-            throw new ConnectException("retention has removed the unread records of partition=" + partition
-                    + " from offset=" + unreadOffset + " to " + startOffset
-                    + ", so restricted and deleted rows may be searchable; delete the connector's offsets,"
-                    + " publish the rows again, and delete the pages without a row");
+    private void checkRetention() {
+        if (monotonicMillis.getAsLong() < retentionCheckMillis) {
+            return;
         }
-        if (startOffset > ranges.skipRanges(unreadOffset)) {
-            LOGGER.error(
-                    "retention has removed refused changes before partition={} offset={}."
-                            + " Their pages stay restricted until their rows change",
-                    partition,
-                    startOffset);
+        try {
+            retention.checkPartitions();
+        } catch (RetriableException e) {
+            // The batch is accepted, so the worker must not deliver it again.
+            LOGGER.warn("cannot check for expired records: {}", e.getMessage());
         }
+        retentionCheckMillis = monotonicMillis.getAsLong() + RETENTION_CHECK_INTERVAL_MILLIS;
     }
 
     /** A cursor advances only when each change of its records is finished or pending. */
@@ -225,6 +244,7 @@ final class SinkSession {
         }
         lastOffsets.forEach((partition, offset) ->
                 getCursor(partition).recordBatch(offset, monotonicMillis.getAsLong(), pollMillis));
+        lastOffsets.forEach((partition, offset) -> retention.recordRead(partition, offset + 1));
         // The worker logs this, and waits before it reads on. The batch that it delivers again has no new record.
         if (outage.isPresent()) {
             firstOffsets.forEach((partition, offset) -> getCursor(partition).expectRedelivery(offset));
@@ -236,17 +256,13 @@ final class SinkSession {
     private void checkFirstOffset(TopicPartition partition, long offset) {
         PartitionCursor previous = cursors.get(partition);
         long committedOffset = committedOffsetsByPartition.getOrDefault(partition, offset);
-        long unreadOffset = previous == null ? committedOffset : previous.getNextOffset();
         if (offset < (previous == null ? committedOffset : previous.getPosition())) {
             LOGGER.warn("partition={} was truncated or recreated, and continues at offset={}", partition, offset);
             removePartition(partition);
             inheritedRanges.put(partition, FinishedRanges.NONE);
-        } else if (offset > unreadOffset) {
-            // Transactions, compaction and filters leave gaps too.
-            long startOffset = Objects.requireNonNull(
-                    broker.readStartOffsets(Set.of(partition)).get(partition));
-            checkRetention(partition, unreadOffset, startOffset, getInheritedRanges(partition));
+            retention.resetPartition(partition, offset);
         }
+        retention.checkGap(partition, offset);
         committedOffsetsByPartition.remove(partition);
         PartitionCursor cursor =
                 cursors.computeIfAbsent(partition, _ -> new PartitionCursor(partition, context, offset));

@@ -43,6 +43,11 @@ final class WorkerConsumer implements BrokerOffsets {
     }
 
     @Override
+    public long getPosition(TopicPartition partition) {
+        return callConsumer(consumer -> consumer.position(partition, TIMEOUT));
+    }
+
+    @Override
     public int countPartitions(String topic) {
         return callConsumer(consumer -> consumer.partitionsFor(topic, TIMEOUT)).size();
     }

@@ -424,6 +424,40 @@ class SinkSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void expiryIsNoticedWithoutACommittedOffsetOrAnotherRecord(boolean restarts) {
+        try (SinkSimulation run = startRun(17, AMPLE_BYTES)) {
+            run.putRow(0, 0, PUBLIC);
+            run.pollWorkers(20);
+            run.putRow(0, 0, ANN);
+            run.expireRecords();
+            if (restarts) {
+                run.crashWorker(0);
+            }
+
+            assertThatThrownBy(() -> run.pollWorkers(restarts ? 1 : 120)).hasMessageContaining("retention");
+        }
+    }
+
+    @Test
+    void expiryOfARefusedMoveFailsNoTask() {
+        try (SinkSimulation run = startRun(18, AMPLE_BYTES)) {
+            run.putRow(0, 1, PUBLIC);
+            run.setFault(0, Fault.QUOTA);
+            run.putRow(0, 0, PUBLIC);
+            run.pollWorkers(20);
+            run.getWorker(0).commitOffsets();
+            run.expireRecords();
+
+            run.crashWorker(0);
+            run.putRow(4, 1, ANN);
+            run.pollWorkers(120);
+
+            run.assertPagesEqualRows(1);
+        }
+    }
+
     @Test
     void taskWithoutMemoryWaitsForARateButFailsForAQuota() {
         try (SinkSimulation run = startRun(3, SCARCE_BYTES)) {

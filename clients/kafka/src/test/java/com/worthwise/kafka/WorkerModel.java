@@ -52,6 +52,12 @@ final class WorkerModel {
             return Map.copyOf(startOffsets);
         }
 
+        /** These topics have no transaction markers, so the task learns nothing from a position. */
+        @Override
+        public long getPosition(TopicPartition partition) {
+            return 0;
+        }
+
         @Override
         public int countPartitions(String topic) {
             return records.size();
