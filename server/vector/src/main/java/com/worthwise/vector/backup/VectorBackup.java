@@ -65,7 +65,7 @@ public final class VectorBackup implements BackupReplica {
     /** When an erasure first waited for the loaded vectors, or {@code Long.MAX_VALUE}. */
     private long erasureWaitStartMillis = Long.MAX_VALUE;
 
-    /** True if no restore has loaded vectors since this replica was rebuilt, or opened with rows. */
+    /** True if no restore has loaded vectors since the last rebuild or unload, or since the replica was opened with rows. */
     private volatile boolean loadedByRebuild;
 
     public VectorBackup(ReplicaHandle replica, NodeContext node, String modelIdentity, VectorBackupContext context) {
@@ -260,7 +260,12 @@ public final class VectorBackup implements BackupReplica {
 
     @Override
     public CompletableFuture<?> unloadRange(KeyRange range) {
-        return runOnLoop(() -> deleteLoadedVectors(range)).thenCompose(_ -> finishLoad());
+        return runOnLoop(() -> {
+                    deleteLoadedVectors(range);
+                    // The rest can be from an earlier rebuild, which no unload follows.
+                    loadedByRebuild = true;
+                })
+                .thenCompose(_ -> finishLoad());
     }
 
     /** Returns a version up to which no document has a pending chunk, or 0. */
