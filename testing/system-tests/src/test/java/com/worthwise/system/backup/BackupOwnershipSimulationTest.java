@@ -43,11 +43,7 @@ class BackupOwnershipSimulationTest {
         source.changeBackupUrl(URL);
         source.cluster.stopNodes(source.listAllNodes());
         source.listAllNodes().forEach(source.cluster::startNode);
-        List<String> memberNames = source.operator.waitUntilHealthy().shards().stream()
-                .filter(shard -> shard.store().equals("log"))
-                .flatMap(shard -> shard.replicas().stream())
-                .map(replica -> replica.node())
-                .toList();
+        List<String> memberNames = listMemberNames(source);
         List<String> otherNames = source.cluster.listNodes("log").stream()
                 .filter(name -> !memberNames.contains(name))
                 .toList();
@@ -115,27 +111,33 @@ class BackupOwnershipSimulationTest {
     void flushHasTheVectorsOfAVersionThatAForcedRecoveryBringsBack() {
         BackupCluster source = new BackupCluster(
                 1,
-                "log=3,text=1,metadata=1,vector=1,gateway=1",
+                "log=5,text=1,metadata=1,vector=1,gateway=1",
                 bucket,
                 "backup.url",
                 URL,
+                "repair.delay",
+                "10m",
                 "log.initial_partition_count",
                 "1");
+        // The controller keeps its majority, because a new timeline would start new full copies.
+        source.cluster.waitFor(Duration.ofSeconds(10));
+        List<String> memberNames = listMemberNames(source);
+        String survivorName = memberNames.getFirst();
         source.operator.configureEmbedder(Map.of("max_inputs_per_second", 0));
         source.putDocument("notes", "page", Map.of("text", "earlier"));
         source.cluster.waitFor(Duration.ofSeconds(2));
-        source.isolateNodes(List.of("log-1"));
+        source.isolateNodes(List.of(survivorName));
         source.putDocument("notes", "page", Map.of("text", "later"));
         source.cluster.waitFor(Duration.ofSeconds(5));
         source.operator.configureEmbedder(Collections.singletonMap("max_inputs_per_second", null));
         source.cluster.waitFor(Duration.ofSeconds(30));
         source.requireOutcome("succeeded", "backup/flushes", Map.of());
-        List<String> lostNames = List.of("log-2", "log-3");
+        List<String> lostNames = memberNames.subList(1, 3);
         lostNames.forEach(source.cluster::destroyNode);
         source.cluster.healPartitions();
         source.cluster.waitFor(Duration.ofSeconds(15));
         lostNames.forEach(name -> source.cluster.callNode(
-                "log-1",
+                survivorName,
                 ControlMethods.RECOVER_LOST_NODE,
                 RecoverLostNodeRequest.newBuilder()
                         .setNode(name)
@@ -147,6 +149,7 @@ class BackupOwnershipSimulationTest {
         source.restartNode("vector-1");
         bucket.setFaults(SimulatedObjectStore.Faults.NONE);
         source.flushBackup();
+        assertThat(source.readText("notes", "page")).isEqualTo("earlier");
 
         BackupCluster target = new BackupCluster(2, "all=1", bucket);
         target.restoreBackup(RESTORE);
@@ -169,5 +172,13 @@ class BackupOwnershipSimulationTest {
                             .asLong();
                 }))
                 .doesNotHaveDuplicates();
+    }
+
+    private static List<String> listMemberNames(BackupCluster source) {
+        return source.operator.waitUntilHealthy().shards().stream()
+                .filter(shard -> shard.store().equals("log"))
+                .flatMap(shard -> shard.replicas().stream())
+                .map(replica -> replica.node())
+                .toList();
     }
 }
