@@ -495,4 +495,4 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter; second reader: pending |
 | `AdmissionControlTest.threeTimesTheCapacity*` | It requires a p99 of 200 ms again, instead of a p95 of 200 and a p99 of 400, and an even share for each gateway. The model now has the controller's heartbeats | Stricter; second reader: pending |
 | `AdmissionControlTest.overloadThatMakesEveryWorkspaceBusy*` | Its case of 24 workspaces is expected to fail, with unchanged limits | It had passed only because of [another bug](bugs/slow-requests-in-an-overload.md#open); second reader: pending |
-| `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names; second reader: pending |
+| `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names. A second reader (a model) found it as strict |

@@ -10,4 +10,4 @@
 
 **Test:** `TextDeltaTest.backupLacksTheTextThatADeltaHasReplaced` and `BackupSimulationTest.compactionErasesTheVectorsThatARebuildHasNotUsed`.
 
-**Cost:** A full copy decompresses each page that has a delta. After a restart or the end of a restore, an erasure deletes the loaded vectors at once, so another restore that still runs can embed its chunks again. Waiting for them made `compact` take 10 minutes. `BackupPaceSimulationTest.compactionDoesNotWait*` covers the restart, and the promise check a workspace's restore after a rebuild. A slow full copy [no longer delays an erasure](backup-snapshot-delays-erasure.md).
+**Cost:** A full copy decompresses each page that has a delta. After a restart or the end of a restore, an erasure deletes the loaded vectors at once, so another restore that still runs can embed its chunks again. Waiting for them made `compact` take 10 minutes. The promise check found that in two runs of three. The tests are `compactionDoesNotWait*` in `BackupPaceSimulationTest` and `BackupSimulationTest`. A slow full copy [no longer delays an erasure](backup-snapshot-delays-erasure.md).

@@ -530,6 +530,35 @@ class BackupSimulationTest {
     }
 
     @Test
+    void compactionDoesNotWaitAfterARebuildAndAWorkspaceRestore() {
+        BackupCluster source = new BackupCluster(
+                1,
+                "log=1,text=1,metadata=1,vector=1,gateway=1",
+                bucket,
+                "backup.url",
+                URL,
+                "log.initial_partition_count",
+                "1");
+        source.putPages("notes", 1);
+        source.putPages("other", 1);
+        source.waitUntilEmbedded();
+        String time = source.flushBackup();
+        source.cluster.killNode("vector-1");
+        source.cluster.emptyDisk("vector-1");
+        source.cluster.startNode("vector-1");
+        source.verifyStores();
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+
+        String compactionId = source.startOperation("compactions", Map.of());
+        source.cluster.waitFor(Duration.ofMinutes(1));
+
+        assertThat(source.waitForOperation(compactionId, _ -> true)
+                        .orElseThrow()
+                        .state())
+                .isEqualTo("succeeded");
+    }
+
+    @Test
     void compactionErasesTheVectorsThatARebuildHasNotUsed() {
         BackupCluster source =
                 new BackupCluster(1, "log=1,text=1,metadata=1,vector=1,gateway=1", bucket, "backup.url", URL);
