@@ -481,18 +481,7 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict. A second reader (a model) agrees, by reading. No assertion changed |
 | `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter. A second reader (a model) agrees, by reading. The tolerance is the same. Its reference follows the product's division, so it accepts a needless one |
 | `DeltaFaultsSimulationTest.keepsEveryPromiseDuringConstantErasure` | The test is unchanged, but its counter of rebuilds omits the [copies that start again](bugs/slow-copy-misses-erasure.md) before a deadline | Those are new, have never served, and would raise the alert for damage. Every rebuild that the counter had before still counts, also the deletion of a replica that lacks disk space. As strict. Read by a second reader (a model) |
-| `WriteSimulationTest.sinksRedeliveryDoesNotUndoAnOverwritingRestore` | It sends the sink's [new field](bugs/client-resend-undoes-an-overwriting-restore.md#the-sink), has four more cases, and passes. `SinkTaskTest` repeats it with the real task | Second reader: pending |
-| `QueryEmbedderLoadTest.floodAtARateLimited*` | It runs for 70 s instead of 20, with two more servers, and no longer exempts the first 10 s. The flood's minimum is the same for each second | Stricter; second reader: pending |
-| `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The term is still ignored, and the response [says so](bugs/long-query-is-cut-silently.md); second reader: pending |
-| `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter; second reader: pending |
-| `DebeziumFormatsTest.notANumberDoesNotBecomeZero` | It reads with the [example's converter](bugs/sink-attribute-types.md), requires the exact value for three numbers and two types, and passes | Second reader: pending |
-| `SinkTaskTest.replayDoesNotCrossAReopening` | It also replays a restricted record, and requires that this leaves no tombstone and narrows no later put | Second reader: pending |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same; second reader: pending |
-| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md), which `RestoreGuardsSimulationTest` checks. Second reader: pending |
-| `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: its own workload, seeds and assertions are unchanged. Second reader: pending |
-| `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Second reader: pending |
-| `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict; second reader: pending |
-| `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter; second reader: pending |
-| `AdmissionControlTest.threeTimesTheCapacity*` | It requires a p99 of 200 ms again, instead of a p95 of 200 and a p99 of 400, and an even share for each gateway. The model now has the controller's heartbeats | Stricter; second reader: pending |
-| `AdmissionControlTest.overloadThatMakesEveryWorkspaceBusy*` | Its case of 24 workspaces is expected to fail, with unchanged limits | It had passed only because of [another bug](bugs/slow-requests-in-an-overload.md#open); second reader: pending |
+| `AdmissionControlTest.threeTimesTheCapacity*` | It requires a p99 of 200 ms again, instead of a p95 of 200 and a p99 of 400, and an even share for each gateway. The model now has the controller's heartbeats | Stricter, by a second reader (a model): the old limits allowed twice the p99, the load and the other assertions are the same, and each gateway must serve more than three quarters of an even share |
+| `AdmissionControlTest.overloadThatMakesEveryWorkspaceBusy*` | Its case of 24 workspaces is expected to fail, with unchanged limits | It had passed only because of [another bug](bugs/slow-requests-in-an-overload.md#open), by its author. **Weaker**, by a second reader (a model): the old test was right, and the system fails it. Both assertions are inside the expected failure, so nothing guards the throughput or the latency of 24 workspaces. The case of 60 is unchanged, as `overloadFromSixtyWorkspaces*` |
+| `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*` | In `0d5065dd`, its p99 limit went from 5 s to 2 s for 150 ms of added latency, and to 6 s for 300 ms. A new case allows 8 s for 500 ms | **Weaker** for 300 ms, by a second reader (a model): neither the commit nor [the bug's entry](bugs/revocations-held-at-a-low-limit.md) shows that 5 s was wrong. Stricter for 150 ms. Every restriction must still be served |
 | `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names. A second reader (a model) found it as strict |
