@@ -7,6 +7,8 @@ One machine has disk for about 15 million chunks, so these need separate machine
 1. Does `hot-split --scale 1` pass with default settings: does every split of a workspace of 60 million chunks end while 2,000 writes a second continue, with hybrid searches, erasure and a killed node?
 2. Do `delete-during-backlog --scale 1`, and `pause-and-replay` beside millions of chunks, pass? Each gets one otherwise idle machine.
 3. What breaks first at 250 million narrow chunks, and then at a billion: the load, the main job, the loss of a machine or `verify`?
+4. With the planner's fix from the run of a billion, what breaks at the full count of 2.5 billion?
+5. Does `hot-split` pass once imports yield to searches, and do the formats of cluster version 5 survive real power losses? One machine cannot drop unsynced writes.
 
 **No run lost a write or gave a wrong answer. `delete-during-backlog` and `pause-and-replay` pass. `hot-split` misses its latency limit, and so does the main job at both sizes.** The runs found three bugs.
 
