@@ -8,6 +8,7 @@ import com.worthwise.backup.job.BackupPeers;
 import com.worthwise.backup.job.JobRunner;
 import com.worthwise.backup.job.VectorRebuild;
 import com.worthwise.backup.operation.BackupOperations;
+import com.worthwise.backup.operation.SurvivorComparison;
 import com.worthwise.backup.task.Tasks;
 import com.worthwise.backup.witness.WitnessMonitor;
 import com.worthwise.protocol.backup.BackupMethods;
@@ -100,6 +101,9 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         witness = monitor;
         node.timeline().setWitnessRefusalSource(monitor::describeRefusal);
         loop.execute(monitor::start);
+        // A recovery can begin before the other roles have started.
+        SurvivorComparison comparison = new SurvivorComparison(context, url.get(), getTasks());
+        registerHandler(BackupMethods.COMPARE_SURVIVOR, comparison::compareSurvivor);
         return monitor.fetchMembership();
     }
 

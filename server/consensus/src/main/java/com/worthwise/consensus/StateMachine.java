@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.wal.RecordLocation;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.util.List;
 import java.util.NavigableMap;
@@ -129,6 +130,11 @@ public interface StateMachine {
     /** Returns what a forced recovery of another group must know about this consistent state, or an empty string. */
     default ByteString describeState() {
         return ByteString.EMPTY;
+    }
+
+    /** Returns the versions of this state and of {@code unappliedCommands}, which a forced recovery compares with the backup. */
+    default SurvivorHistory describeHistory(List<ByteString> unappliedCommands) {
+        return SurvivorHistory.getDefaultInstance();
     }
 
     /**

@@ -36,6 +36,7 @@ import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.RestoreState;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.Database;
@@ -323,6 +324,12 @@ final class PartitionReplica implements StateMachine {
     public ByteString describeState() {
         return RecoveryCommands.describePartition(
                 getPartition(), group.getMembership().listMembers());
+    }
+
+    @Override
+    public SurvivorHistory describeHistory(List<ByteString> unappliedCommands) {
+        return RecoveryCommands.describeHistory(
+                state.getApplied(), group.getMembership().listMembers(), unappliedCommands);
     }
 
     /** A tick assigns nothing, and every leader initializes a partition with the same plan. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.PartitionDescription;
 import com.worthwise.log.message.SurvivingPartitions;
+import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
@@ -13,6 +14,7 @@ import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -48,6 +50,35 @@ final class RecoveryCommands {
                 .setRange(partition.getRange().toBuilder().setEndKey(endKey))
                 .addAllMemberAddresses(members.stream().map(Replica::getAddress).toList());
         return description.build().toByteString();
+    }
+
+    /** Merges the consecutive versions of one leadership. An entry of format versions 1 to 3 can assign any later version. */
+    static SurvivorHistory describeHistory(
+            AppliedState applied, List<Replica> members, List<ByteString> unappliedCommands) {
+        SurvivorHistory.Builder history = SurvivorHistory.newBuilder().setAppliedVersion(applied.getAppliedVersion());
+        history.getLocationBuilder()
+                .setPartitionId(applied.partition().getPartitionId())
+                .setEpoch(applied.partition().getEpoch())
+                .setRange(applied.partition().getRange())
+                .addAllMemberAddresses(members.stream().map(Replica::getAddress).toList());
+        SurvivorHistory.Writes.Builder last = null;
+        for (ByteString bytes : unappliedCommands) {
+            LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
+            long afterVersion = command.getOutcomes().getPreviousVersion();
+            long lastVersion = command.getOperationsCount() > 0
+                    ? Long.MAX_VALUE
+                    : command.getOutcomes().getLastVersion();
+            if (lastVersion <= afterVersion) {
+                continue;
+            }
+            if (last == null || last.getLastVersion() != afterVersion || last.getWriterId() != command.getWriterId()) {
+                last = history.addUnappliedWritesBuilder()
+                        .setAfterVersion(afterVersion)
+                        .setWriterId(command.getWriterId());
+            }
+            last.setLastVersion(lastVersion);
+        }
+        return history.build();
     }
 
     /**

@@ -68,7 +68,7 @@ public final class ReadJobs {
     }
 
     /** Returns a message for each of {@code objects} that is missing or damaged. */
-    static CompletableFuture<List<String>> checkObjects(Bucket bucket, List<ObjectReference> objects) {
+    public static CompletableFuture<List<String>> checkObjects(Bucket bucket, List<ObjectReference> objects) {
         List<String> problems = new ArrayList<>();
         return bucket.tasks()
                 .runForEach(

@@ -44,6 +44,7 @@ import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
@@ -322,6 +323,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     CompletableFuture<ReplicaSummary> getSummary() {
         return callOnLoop(summary -> getLifecycle().answerSummaryRequest(summary));
+    }
+
+    CompletableFuture<SurvivorHistory> describeHistory() {
+        return callOnLoop(history -> history.complete(getLifecycle().describeHistory()));
     }
 
     CompletableFuture<List<ByteString>> listRecentCommands() {

@@ -350,6 +350,9 @@ public final class RaftHost {
         transport.registerHandler(ConsensusMethods.MANAGE_QUARANTINE, this::manageQuarantine);
         transport.registerHandler(ConsensusMethods.LIST_REPLICAS, _ -> listReplicas());
         transport.registerHandler(
+                ConsensusMethods.DESCRIBE_HISTORY,
+                groupId -> getReplica(groupId.getValue()).describeHistory());
+        transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,
                 step -> getReplica(step.getGroupId()).runRecoveryStep(step).thenApply(_ -> Empty.getDefaultInstance()));
         transport.registerHandler(

@@ -37,6 +37,7 @@ import com.worthwise.consensus.wal.Positions;
 import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.consensus.wal.WriteAheadLog;
 import com.worthwise.protocol.message.Replica;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import com.worthwise.runtime.timing.IntervalLimiter;
@@ -51,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -368,6 +370,16 @@ final class ReplicaLifecycle implements RaftEngine.Listener, CatchUp.Replay {
                 .setSalvagedEntryCount(context.log().listSalvagedEntries().size())
                 .setAppliedIndex(canContinueAlone() ? state.machine.getAppliedIndex() : 0)
                 .build();
+    }
+
+    SurvivorHistory describeHistory() {
+        return state.machine.describeHistory(Stream.concat(
+                        state.listUnappliedCommands(content).values().stream(),
+                        context.log().listSalvagedEntries().stream()
+                                .filter(entry ->
+                                        entry.hasCommand() && entry.getIndex() > state.machine.getAppliedIndex())
+                                .map(Entry::getCommand))
+                .toList());
     }
 
     /** Records an operator's declaration. It is not stored, because the skipped members could return and commit. */

@@ -2,6 +2,7 @@ package com.worthwise.consensus.recovery;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.worthwise.consensus.message.Member;
 import com.worthwise.consensus.message.MembershipRecord;
 import com.worthwise.consensus.message.RecoveryStep;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
 /** Sends the steps of an operator's recovery to the replicas of one group. */
 public final class GroupRecovery {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(15);
+    private static final int BACKUP_COMPARISON_CLUSTER_VERSION = 5;
 
     private final HostContext host;
     private final GroupSummary group;
@@ -79,7 +82,7 @@ public final class GroupRecovery {
     /**
      * Continues the group without its majority. The reachable replica with the best log becomes the only voter, and is told which
      * of {@code allGroups} survive. The controller continues on a new timeline, and a partition under a new ID. A partition
-     * without any usable replica is replaced by an empty one.
+     * without any usable replica, or whose backup is newer than the best one, is replaced by an empty one.
      */
     CompletableFuture<PartitionReplacement> forceRecovery(
             List<GroupSummary> allGroups, List<ByteString> recoveredDescriptions) {
@@ -112,10 +115,36 @@ public final class GroupRecovery {
                     .thenCompose(_ -> sendStep(best, step))
                     .thenApply(_ -> PartitionReplacement.getDefaultInstance());
         }
-        return authority
-                .startReplacement(groupId)
-                .thenCompose(replacement -> forcePartition(best, step.setNewGroupId(replacement.getNewPartitionId()))
-                        .thenCompose(_ -> publishReplacement(replacement, survivorAddress)));
+        return replaceOutdatedSurvivor(survivorAddress, allGroups)
+                .thenCompose(filled -> filled.map(replacement -> publishReplacement(replacement, ""))
+                        .orElseGet(() -> continueFromSurvivor(best, step)));
+    }
+
+    private CompletableFuture<Optional<PartitionReplacement>> replaceOutdatedSurvivor(
+            String survivorAddress, List<GroupSummary> allGroups) {
+        if (group.hasAllCommittedEntries()
+                || !host.environment.getDisk().getClusterVersion().isActive(BACKUP_COMPARISON_CLUSTER_VERSION)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        List<PartitionLocation> otherSurvivors = listSurvivingPartitions(allGroups.stream()
+                .filter(other -> other.groupId() != group.groupId())
+                .toList());
+        return host.environment
+                .getTransport()
+                .call(survivorAddress, ConsensusMethods.DESCRIBE_HISTORY, Int64Value.of(group.groupId()), STEP_TIMEOUT)
+                .thenCompose(history -> host.recoveryAuthority.replaceOutdatedSurvivor(
+                        history.toBuilder().addAllOtherSurvivors(otherSurvivors).build(),
+                        group.reachableAddresses().stream().sorted().toList()));
+    }
+
+    private CompletableFuture<PartitionReplacement> continueFromSurvivor(
+            ReplicaSummary survivor, RecoveryStep.Builder step) {
+        return host.recoveryAuthority
+                .startReplacement(group.groupId())
+                .thenCompose(
+                        replacement -> forcePartition(survivor, step.setNewGroupId(replacement.getNewPartitionId()))
+                                .thenCompose(_ -> publishReplacement(
+                                        replacement, survivor.getReplica().getAddress())));
     }
 
     /** A node of cluster version 4 answers UNAVAILABLE to {@code FORCE_COMPLETE_LOG}. The ordinary step is safe for any log. */

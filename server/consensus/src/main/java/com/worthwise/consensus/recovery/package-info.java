@@ -8,6 +8,7 @@
  *       Replicas that lack the directory's membership do not count as a majority.
  *   <li>If the directory lists the node and no reachable replica is complete, the controller creates an empty partition
  *       for its keys, unless another reachable replica has some of them. That needs {@code --accept-data-loss}.
+ *   <li>So it does if the backup has every acknowledged write of the best replica, and later ones.
  *   <li>Otherwise the complete replica with the best log appends the recovery command and becomes the only voter,
  *       10,000 terms ahead. Before that, the controller's nodes move to a new timeline, or a partition's replica is
  *       renamed to a new group ID. The replica's record holds the step until it is in the log, so a start repeats it.

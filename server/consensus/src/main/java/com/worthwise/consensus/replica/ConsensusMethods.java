@@ -21,6 +21,7 @@ import com.worthwise.consensus.message.ReplicaReport;
 import com.worthwise.consensus.message.ReplicaSummaries;
 import com.worthwise.consensus.message.ReportRequest;
 import com.worthwise.consensus.message.TrustDisksResponse;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.rpc.RpcMethod;
 
 /** The remote procedures between Raft hosts. The first three are one-way. */
@@ -54,6 +55,10 @@ public final class ConsensusMethods {
     /** A step with {@code force_after_term}, for a recipient whose log has every entry that its group has committed. */
     public static final RpcMethod<RecoveryStep, Empty> FORCE_COMPLETE_LOG =
             new RpcMethod<>(134, "raft_force_complete_log", RecoveryStep.parser(), Empty.parser());
+
+    /** Takes a group ID, from cluster version 5. */
+    public static final RpcMethod<Int64Value, SurvivorHistory> DESCRIBE_HISTORY =
+            new RpcMethod<>(135, "raft_describe_history", Int64Value.parser(), SurvivorHistory.parser());
 
     public static final RpcMethod<ReadRowsRequest, ReadRowsResponse> READ_ROWS =
             new RpcMethod<>(110, "raft_read_rows", ReadRowsRequest.parser(), ReadRowsResponse.parser());

@@ -2,9 +2,11 @@ package com.worthwise.consensus.replica;
 
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PartitionReplacement;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +38,15 @@ public interface RecoveryAuthority {
             long partitionId, List<PartitionLocation> survivors) {
         return CompletableFuture.failedFuture(new RpcException(
                 RpcStatus.REJECTED, "no reachable replica has a complete state: group=" + partitionId));
+    }
+
+    /**
+     * Creates a partition that the backup fills, if that has every acknowledged write of {@code survivor} and later ones. Otherwise it
+     * returns nothing. Fails with REJECTED if one of the nodes at {@code logAddresses} has a backup, but cannot compare the two.
+     */
+    default CompletableFuture<Optional<PartitionReplacement>> replaceOutdatedSurvivor(
+            SurvivorHistory survivor, List<String> logAddresses) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Tells the reachable nodes of the controller that this node has founded, and gives it a directory of {@code survivors}. */

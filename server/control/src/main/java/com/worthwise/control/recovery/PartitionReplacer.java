@@ -48,6 +48,14 @@ public final class PartitionReplacer {
     }
 
     public CompletableFuture<PartitionReplacement> startReplacement(ReplacePartitionRequest request) {
+        if (request.hasOutdatedSurvivor() && partitions.findPartition(request.getPartitionId()) == null) {
+            // The directory learns of a partition only from its leader or its parent.
+            return partitions
+                    .savePartition(partitions.trackPartition(PartitionRecord.newBuilder()
+                            .setLocation(request.getOutdatedSurvivor())
+                            .build()))
+                    .thenCompose(_ -> startReplacement(request));
+        }
         return context.allocateIds(1 + ShardTables.STORE_ROLES.size(), partitions.getHighestKnownId())
                 .thenCompose(firstId -> {
                     PartitionReplacement.Builder replacement = PartitionReplacement.newBuilder()
@@ -72,6 +80,7 @@ public final class PartitionReplacer {
                                 replacement.setNewPartitionId(owner.partitionId).build());
                     }
                     return overlaps.findOverlappingParent(lost)
+                            .filter(_ -> !request.hasOutdatedSurvivor())
                             .map(parent -> overlaps.resolveOverlap(parent, lost.partitionId)
                                     .thenApply(_ -> replacement
                                             .setNewPartitionId(parent.partitionId)

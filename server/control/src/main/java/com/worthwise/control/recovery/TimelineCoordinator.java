@@ -1,5 +1,6 @@
 package com.worthwise.control.recovery;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.host.RaftHost;
@@ -21,6 +22,7 @@ import com.worthwise.protocol.message.ReplacePartitionRequest;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.routing.ReplicaGroupClient;
 import com.worthwise.routing.node.NodeContext;
@@ -32,6 +34,7 @@ import com.worthwise.runtime.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -157,9 +160,53 @@ public final class TimelineCoordinator implements RecoveryAuthority {
             long partitionId, List<PartitionLocation> survivors) {
         ReplacePartitionRequest.Builder request =
                 ReplacePartitionRequest.newBuilder().setPartitionId(partitionId).addAllSurvivingPartitions(survivors);
-        return selectSource()
-                .thenAccept(request::setSource)
-                .thenCompose(_ -> context.peerDiscovery().queryNodes())
+        return selectSource().thenCompose(source -> createEmptyPartition(request.setSource(source)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<PartitionReplacement>> replaceOutdatedSurvivor(
+            SurvivorHistory survivor, List<String> logAddresses) {
+        ReplacePartitionRequest.Builder request = ReplacePartitionRequest.newBuilder()
+                .setPartitionId(survivor.getLocation().getPartitionId())
+                .setSource(ReplacePartitionRequest.Source.BACKUP)
+                .setOutdatedSurvivor(survivor.getLocation())
+                .addRecoveredPartitions(survivor.getLocation())
+                .addAllSurvivingPartitions(survivor.getOtherSurvivorsList());
+        return isBackupNewer(survivor, logAddresses)
+                .thenCompose(newer -> !newer
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : createEmptyPartition(request).handle((replacement, failure) -> {
+                            if (failure != null) {
+                                RpcException cause = RpcException.fromFailure(failure);
+                                throw new RpcException(
+                                        cause.getStatus(),
+                                        "the backup is newer than every replica of partition "
+                                                + request.getPartitionId()
+                                                + ", but the controller has not replaced that: " + cause.getMessage());
+                            }
+                            return Optional.of(replacement.toBuilder()
+                                    .setSurvivorOutdated(true)
+                                    .build());
+                        }));
+    }
+
+    /** Asks the first of {@code logAddresses} that has {@code backup.url}. */
+    private CompletableFuture<Boolean> isBackupNewer(SurvivorHistory survivor, List<String> logAddresses) {
+        if (logAddresses.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return transport
+                .call(logAddresses.getFirst(), BackupMethods.COMPARE_SURVIVOR, survivor, CONTROLLER_TIMEOUT)
+                .thenApply(BoolValue::getValue)
+                .exceptionallyCompose(
+                        failure -> RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE
+                                ? isBackupNewer(survivor, logAddresses.subList(1, logAddresses.size()))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<PartitionReplacement> createEmptyPartition(ReplacePartitionRequest.Builder request) {
+        return context.peerDiscovery()
+                .queryNodes()
                 .thenApply(this::requireNoForeignLogNode)
                 .thenCompose(peers -> callController(
                         ControlMethods.REPLACE_PARTITION,

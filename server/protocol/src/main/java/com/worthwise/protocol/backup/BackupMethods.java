@@ -1,5 +1,6 @@
 package com.worthwise.protocol.backup;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
@@ -14,6 +15,7 @@ import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.protocol.message.RestoreRecords;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
+import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
 
@@ -57,6 +59,13 @@ public final class BackupMethods {
     /** The node of the controller's leader, which returns its own progress. A node without this method only refuses it. */
     public static final RpcMethod<BackupPeerReport, BackupProgress> REPORT_PEER =
             new RpcMethod<>(868, "report_backup_peer", BackupPeerReport.parser(), BackupProgress.parser());
+
+    /**
+     * A node with {@code backup.url}, from cluster version 5. Any other answers UNAVAILABLE. The response is true if the newest restore
+     * point should replace the survivor. REJECTED means that this is not known yet.
+     */
+    public static final RpcMethod<SurvivorHistory, BoolValue> COMPARE_SURVIVOR =
+            new RpcMethod<>(869, "compare_survivor_with_backup", SurvivorHistory.parser(), BoolValue.parser());
 
     private BackupMethods() {}
 }

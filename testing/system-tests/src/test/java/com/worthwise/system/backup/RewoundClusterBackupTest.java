@@ -60,9 +60,6 @@ class RewoundClusterBackupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A forced recovery reads the backup only for a partition without any replica",
-            withExceptions = KnownFailure.class)
     void soleNodeWithoutItsWalContinuesFromItsNewerBackup() {
         SimulatedObjectStore soleBucket = new SimulatedObjectStore();
         BackupCluster sole =
@@ -91,7 +88,7 @@ class RewoundClusterBackupTest {
         String recoveredText = sole.readText("notes", "page");
         sole.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
         assertThat(sole.readText("notes", "page")).isEqualTo("backed up");
-        KnownFailure.runAssertion(() -> assertThat(recoveredText).isEqualTo("backed up"));
+        assertThat(recoveredText).isEqualTo("backed up");
     }
 
     @Test

@@ -252,7 +252,11 @@ public final class RecoverCommand extends PrintingCommand {
                         ? ", with the keys " + KeyRanges.formatRange(replacement.getRange()) + ","
                         : "");
         if (!replacement.getRestoreOperationId().isEmpty()) {
-            return subject + " had no replica left. Partition " + replacement.getNewPartitionId()
+            return subject
+                    + (replacement.getSurvivorOutdated()
+                            ? " has only replicas that are older than the backup, and those are quarantined."
+                            : " had no replica left.")
+                    + " Partition " + replacement.getNewPartitionId()
                     + " replaces it, and refuses requests until operation " + replacement.getRestoreOperationId()
                     + " has filled it from the backup. The writes after the last restore point are lost; `status` shows that time.";
         }
