@@ -30,6 +30,11 @@ public interface SearchStorage {
      */
     List<ByteBuffer> readPages(List<PageRange> ranges);
 
+    /** Returns about the most bytes that one call of {@link #readPages} may request for a scan. */
+    default int getMaxBatchBytes() {
+        return 16 << 20;
+    }
+
     /**
      * Returns the indexes of those {@code chunks} that are live, pass the filter and are not excluded. Each is a source index in the
      * high 32 bits and an ordinal in the low ones, and they ascend.

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The lists of a search's terms in one source. It reads their pages in slices of the ordinals, which bounds the memory. */
 final class SourcePostings {
-    private static final int MAX_SLICE_BYTES = 16 << 20;
     /** A lookup of one chunk in a list costs as much as a scan of this many postings. */
     private static final int LOOKUP_COST = 24;
 
@@ -195,7 +194,7 @@ final class SourcePostings {
             return;
         }
         int windowCount = Math.ceilDiv(chunkCount, ListPage.WINDOW_SIZE);
-        long sliceSize = Math.ceilDiv(windowCount, 1 + sizeBytes / MAX_SLICE_BYTES) * ListPage.WINDOW_SIZE;
+        long sliceSize = Math.ceilDiv(windowCount, 1 + sizeBytes / storage.getMaxBatchBytes()) * ListPage.WINDOW_SIZE;
         for (long sliceStart = 0; sliceStart < chunkCount; sliceStart += sliceSize) {
             int startOrdinal = (int) sliceStart;
             int endOrdinal = (int) Math.min(chunkCount, sliceStart + sliceSize);

@@ -125,6 +125,9 @@ sealed interface TermList {
         private ListPage.@Nullable Scan scan;
         private int scannedPageIndex;
 
+        /** The storage has reused the bytes of the scanned page. The next slice reads the page again if it continues there. */
+        private boolean scannedPageReleased;
+
         /** {@code lastPageIndex} is the term's last page in {@code run}. */
         Paged(TermRun run, int lastPageIndex) {
             this.run = run;
@@ -164,6 +167,7 @@ sealed interface TermList {
 
         void releasePages() {
             Arrays.fill(pages, null);
+            scannedPageReleased = scannedPageIndex >= 0;
         }
 
         @Override
@@ -185,6 +189,7 @@ sealed interface TermList {
         public void startScan(TermWeights weights, int termIndex, SearchBuffers buffers, int scanIndex) {
             scan = new ListPage.Scan(weights, termIndex, buffers, scanIndex);
             scannedPageIndex = -1;
+            scannedPageReleased = false;
         }
 
         @Override
@@ -199,10 +204,11 @@ sealed interface TermList {
 
         private ListPage.Scan advanceScan(int windowStart) {
             ListPage.Scan pageScan = Objects.requireNonNull(scan);
-            if (firstOrdinals[scannedPageIndex + 1] <= windowStart) {
-                do {
+            if (scannedPageReleased || firstOrdinals[scannedPageIndex + 1] <= windowStart) {
+                while (firstOrdinals[scannedPageIndex + 1] <= windowStart) {
                     scannedPageIndex++;
-                } while (firstOrdinals[scannedPageIndex + 1] <= windowStart);
+                }
+                scannedPageReleased = false;
                 pageScan.startPage(getPage(scannedPageIndex));
             }
             return pageScan;

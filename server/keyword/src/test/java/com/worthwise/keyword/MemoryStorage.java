@@ -21,6 +21,7 @@ final class MemoryStorage implements SearchStorage {
     long checkedCount;
     int fullCheckCount;
     boolean stopsScan;
+    int maxBatchBytes = Integer.MAX_VALUE;
 
     record StoredRun(ByteBuffer bytes, TermRun run) {
         static StoredRun writeRun(Function<RunOutput, RunSize> writer) {
@@ -59,6 +60,11 @@ final class MemoryStorage implements SearchStorage {
             readBytes += page.length;
         }
         return previousPages.stream().map(ByteBuffer::wrap).toList();
+    }
+
+    @Override
+    public int getMaxBatchBytes() {
+        return maxBatchBytes;
     }
 
     @Override

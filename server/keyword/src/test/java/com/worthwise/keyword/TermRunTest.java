@@ -158,6 +158,25 @@ class TermRunTest {
         }
     }
 
+    /** The pages of the rarer words span several slices, each of which reads them again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20_000, 100_000})
+    void scanInSlicesEqualsAScanInOneBatch(int maxBatchBytes) {
+        Layer layer = Layer.writeLayer(createChunks(120_000, 24, 300, new SplittableRandom(1)));
+        List<List<ScoredChunk>> results = new ArrayList<>();
+        for (int batchBytes : new int[] {Integer.MAX_VALUE, maxBatchBytes}) {
+            MemoryStorage storage = new MemoryStorage(_ -> layer.stored, (_, _) -> true);
+            storage.maxBatchBytes = batchBytes;
+            TermSearch search = new TermSearch(
+                    createRequest(IntStream.range(0, 20).toArray()).build(),
+                    List.of(new ChunkSource.Run(layer.stored.run(), null)),
+                    storage);
+            results.add(search.findChunks(search.computeStatistics(), 100));
+        }
+
+        assertThat(results.getLast()).hasSize(100).isEqualTo(results.getFirst());
+    }
+
     @Test
     void scanThatMustStopReturnsTheBestChunksSoFar() {
         Layer layer = Layer.writeLayer(IntStream.range(0, 140_000)
