@@ -11,7 +11,15 @@ With the fixes, none of the 50 searches was wrong, and the chunk got the right v
 
 **Test.** `ModelCheckingEmbedderTest.refusesTheFirstQueryVector*` and `failureBeforeTheFirstResponse*`.
 
-**Cost.** Each request for queries has one more input of 31 bytes, which doubles the inputs of single queries. Its CPU was not measured. After a failure, one call takes another round trip, and during an outage every second call sends two requests.
+**Cost.** Each request for queries has one more input of 31 bytes, which doubles the inputs of single queries. After a failure, one call takes another round trip, and during an outage every second call sends two requests.
+
+The CPU cost is below the noise of this measurement. Three local nodes on four cores, with 2,000 chunks and the fake embedder, served 450 distinct `vector` queries a second for 40 s, after a warm-up of 75 s.
+The settings alternated, each run had a new cluster, and other work kept the machine's load average between 34 and 186. Every search got 200. A real model pays for the input's tokens, which was not measured.
+
+| CPU for a search, in ms | `0s` | `250ms` |
+|---|---|---|
+| Nodes | 2.16, 2.03, 2.34 | 2.19, 2.14, 2.51 |
+| Fake embedder | 0.24, 0.24, 0.31 | 0.25, 0.27, 0.27 |
 
 **Wrong guess.** The first version repeated the reference text after its `Retry-After`, as other checks do. On a real node, the queries that waited for that timed out.
 
