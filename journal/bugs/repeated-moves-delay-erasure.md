@@ -11,4 +11,4 @@ the deadline. A replica still waits for a 288th, 5 minutes by default, so that a
 
 **Test.** `NodeEraserTest.erasesAReplicaThatKeepsMovingBeforeItsReceiptPass`.
 
-**Cost.** Some received replicas are rewritten earlier. One that stays on no node for 5 minutes and its rewrite, at each of those instants, can still miss the deadline. Store replicas now [inherit their deadline](slow-copy-misses-erasure.md), so that remains for log replicas only.
+**Cost.** Some received replicas are rewritten earlier. One that stays on no node for 5 minutes and its rewrite, at each of those instants, can still miss the deadline. Replicas now [inherit their deadline](slow-copy-misses-erasure.md), so that remains only before `upgrade finalize`.

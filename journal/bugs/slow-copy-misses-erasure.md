@@ -20,7 +20,6 @@
 |---|---|
 | Erase the source before it serves a copy | It would delay every repair and split in the hours of a pass by a rewrite |
 | Pause balancing while a node erases | That is 3 h a day by default, and splits and repairs would still miss the deadline |
-| Restart a copy at every deadline | With a short delay, a repair would never end |
 
 `hot-split --scale 0.003` ran on three nodes with a delay of 20 s and a kill. Two copies started again, every split ended, and no answer was wrong.
 
@@ -40,8 +39,23 @@ Both copies ended. Since they took longer than the delay, the target was still r
 **Cost.** The rows of the three stores have format 4, from cluster version 5. Each erasure of a replica ends with one more small flush. A cut-over in the last eighth of the
 delay waits for one rewrite, and a copy that spans the deadline is made twice.
 
-**Open.**
+## Log replicas, and later deadlines
 
-- A log replica inherits no time. That was not tried, because its copies of rows would need a new message and few moves are of logs. One that stays on no node for 5 minutes, for six hours, can
-  [still miss the deadline](repeated-moves-delay-erasure.md). `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode` is expected to fail.
-- A copy that spans a second deadline is not restarted again, and neither is a log replica's copy of rows. The metric reports both. `NodeEraserTest.erasesACopyThatSpansTwoDeadlines` is expected to fail.
+The first fix left three gaps, two of them with tests that were expected to fail.
+
+| Gap | Fix |
+|---|---|
+| A log replica inherited no time, so each move restarted its wait | It stores the time in a row, which a copy of files, a split and a new field of `CopyBatch` carry. Near the deadline, the controller promotes a moved learner only after it has had an attempt. A repair does not wait |
+| A replica that had never been erased passed no time on, in the stores too | It stores the time that its node assumes |
+| A copy started again only once, and a log replica's copy of rows never | Each starts again at every deadline that it has inherited |
+
+The first fix had rejected the last one, because a slow repair would never end. The deadline is a promise and the end of a copy is not, so the copy now yields. From its second restart,
+`status` names the cause and the settings, and a saturated node refuses some puts. Erasing an unfinished copy in place would avoid the conflict. It needs the feed beside the copy, which was not built.
+
+**Tests.** `NodeEraserTest.erasesALog*`, `erasesACopy*` and `rebuildFromTheLog*`, and `ErasureSimulationTest.logReplicaNearItsDeadline*` and `copyOfRowsThatSpans*`.
+
+**Cost.** A copy must fit between a pass of its source and the deadline before that pass: about 16 h by default, and 0.4 of a delay of up to 2 h. A log move can take one more heartbeat.
+Both new fields and the row exist only from cluster version 5.
+
+**Limits.** A shard that has no replica left is rebuilt from the log with at most one restart. A log replica that was behind or damaged keeps its rows during its copy, because they can be the last ones of a document.
+Both count as damaged in the manual, and the node reports the delay.

@@ -113,6 +113,12 @@ public interface RaftGroup extends RepairSource {
     void createChildReplica(long childGroupId, List<Replica> members, Consumer<Database> initializer);
 
     /**
+     * Reopens the replica with an empty database, if it has only the rows of an unfinished state copy and no log. Call it on the event
+     * loop.
+     */
+    void restartFirstCopy(String reason);
+
+    /**
      * Reports a failure of the database outside a state machine callback. CORRUPT has the database replaced,
      * CLOSED and NO_SPACE are ignored, and any other kind halts the node.
      */

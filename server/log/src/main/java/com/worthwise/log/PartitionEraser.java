@@ -2,10 +2,12 @@ package com.worthwise.log;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.RaftGroup;
+import com.worthwise.log.copy.StateCopy;
 import com.worthwise.log.erasure.BaseTextEraser;
 import com.worthwise.log.erasure.ErasureStep;
 import com.worthwise.log.erasure.OrphanEraser;
 import com.worthwise.log.rows.AppliedState;
+import com.worthwise.log.rows.ErasureTimes;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.state.PartitionState;
 import com.worthwise.protocol.KeyRanges;
@@ -14,12 +16,14 @@ import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.protocol.message.GetPartitionResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.PartitionDescriptor;
+import com.worthwise.routing.erasure.ErasureAges;
 import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.PendingResults;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DiskException;
+import com.worthwise.runtime.disk.WriteBatch;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
@@ -55,6 +59,9 @@ final class PartitionEraser implements ErasureTarget {
     /** The state at the start of the last complete scan of the rows, since the replica was opened. */
     private volatile @Nullable AppliedState scannedState;
 
+    private volatile long erasedBeforeMillis;
+    private volatile boolean attempted;
+
     /** {@code purging} tells, on the group's event loop, whether the {@link RowPurger} has work left. */
     PartitionEraser(
             NodeEnvironment environment,
@@ -73,6 +80,20 @@ final class PartitionEraser implements ErasureTarget {
         this.purging = purging;
         openedIncomplete =
                 state.getApplied().copying() || state.getApplied().partition().getEpoch() == 0;
+        loadErasureTime();
+    }
+
+    /** Call it on the group's event loop after each batch of a state copy. */
+    void loadErasureTime() {
+        erasedBeforeMillis = ErasureTimes.readTime(database);
+    }
+
+    /** Returns true while the replica's deadline is near and it has had no attempt, which the node starts at that age. */
+    boolean delaysPromotion() {
+        return !attempted
+                && ErasureAges.fromSettings(environment.getSettings())
+                        .requiresErasureBeforeCutOver(
+                                erasedBeforeMillis, environment.getClock().getWallClockMillis());
     }
 
     @Override
@@ -101,6 +122,30 @@ final class PartitionEraser implements ErasureTarget {
     }
 
     @Override
+    public long getErasedBeforeMillis() {
+        return erasedBeforeMillis;
+    }
+
+    @Override
+    public void assumeErasedBefore(long wallClockMillis) {
+        group.getEventLoop().execute(() -> {
+            if (erasedBeforeMillis == 0 && group.isServing()) {
+                saveErasureTime(wallClockMillis);
+            }
+        });
+    }
+
+    @Override
+    public void cancelCopy() {
+        group.getEventLoop().execute(() -> {
+            // Rows from before the copy can be the last ones of their documents.
+            if (StateCopy.readCursor(database).getCompleteVersion() == 0) {
+                group.restartFirstCopy("its content would miss erasure.max_delay");
+            }
+        });
+    }
+
+    @Override
     public CompletableFuture<?> eraseRemovedContent() {
         String leaderAddress = group.getLeaderAddress();
         if (!group.isServing() || leaderAddress.isEmpty()) {
@@ -111,13 +156,24 @@ final class PartitionEraser implements ErasureTarget {
                 .setPartitionId(group.getGroupId())
                 .setLinearizable(true)
                 .build();
+        long startWallClockMillis = environment.getClock().getWallClockMillis();
         return results.trackResult(environment
                 .getTransport()
                 .call(leaderAddress, LogMethods.GET_PARTITION, request, CALL_TIMEOUT)
                 .thenCompose(leader -> waitUntil(
                         "apply version=" + leader.getAppliedVersion(), CATCH_UP_TIMEOUT, () -> hasApplied(leader)))
                 .thenCompose(_ -> waitUntil("purge deleted rows", PURGE_TIMEOUT, () -> !purging.getAsBoolean()))
-                .thenCompose(this::eraseFiles));
+                .thenCompose(partition -> eraseFiles(partition, startWallClockMillis)));
+    }
+
+    private void saveErasureTime(long wallClockMillis) {
+        if (environment.getDisk().getClusterVersion().isActive(ErasureAges.CLUSTER_VERSION)
+                && !state.getApplied().copying()) {
+            WriteBatch batch = new WriteBatch();
+            ErasureTimes.putTime(batch, wallClockMillis);
+            database.write(batch);
+            erasedBeforeMillis = wallClockMillis;
+        }
     }
 
     /** Fails the running erasures, whose event loop is closing. */
@@ -148,7 +204,7 @@ final class PartitionEraser implements ErasureTarget {
                 });
     }
 
-    private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition) {
+    private CompletableFuture<Void> eraseFiles(PartitionDescriptor partition, long startWallClockMillis) {
         ByteString startKey = partition.getEpoch() == 0 ? null : ByteString.EMPTY;
         backup.expireJournal();
         AppliedState applied = state.getApplied();
@@ -160,7 +216,9 @@ final class PartitionEraser implements ErasureTarget {
                 .thenRun(() -> scannedState = startKey == null ? null : applied)
                 .thenCompose(_ -> backup.releaseSnapshotsUntil(database.eraseObsoleteData()))
                 .thenRun(() -> rangeInFiles = partition.getRange())
+                .thenRunAsync(() -> saveErasureTime(startWallClockMillis), group.getEventLoop())
                 .whenComplete((_, failure) -> {
+                    attempted = true;
                     if (failure != null && Futures.unwrapFailure(failure) instanceof DiskException diskFailure) {
                         group.reportDiskFailure(diskFailure);
                     }

@@ -183,6 +183,7 @@ final class PartitionReplica implements StateMachine {
         PartitionReplicaStatus.Builder heartbeat = status.toHeartbeatStatus()
                 .setAppliedVersion(applied.getAppliedVersion())
                 .setSizeBytes(sizeBytes)
+                .setAwaitsErasure(eraser.delaysPromotion())
                 .setAwaitsRestore(applied.position().getRestore().getLoading());
         applied.position()
                 .getRestore()
@@ -285,6 +286,7 @@ final class PartitionReplica implements StateMachine {
         tail.clear();
         copyPlan.recordResponse(batch);
         boolean complete = state.applyCopyBatch(batch);
+        eraser.loadErasureTime();
         if (complete) {
             logClock.observePosition(state.getApplied().position());
         }

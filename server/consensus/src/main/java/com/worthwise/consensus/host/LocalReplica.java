@@ -491,6 +491,13 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
     }
 
     @Override
+    public void restartFirstCopy(String reason) {
+        if (!mayHoldData() && !Objects.requireNonNull(state).isEmpty()) {
+            closeReplica(reason, () -> owner.reopenEmpty(this, reason));
+        }
+    }
+
+    @Override
     public void reportDiskFailure(DiskException failure) {
         if (failure.getKind() != DiskException.Kind.CLOSED && !failure.isSpaceRefusal()) {
             context.loop().execute(() -> handleDiskFailure(failure));

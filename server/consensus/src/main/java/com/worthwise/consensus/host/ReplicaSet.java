@@ -505,6 +505,17 @@ final class ReplicaSet<S extends StateMachine> implements LocalReplicas<S> {
         }
     }
 
+    /** Deletes the database of a closed replica that has no log, and reopens the replica. */
+    void reopenEmpty(LocalReplica<S> closed, String reason) {
+        LOGGER.warn("starting a copy again, because {}: {}", reason, closed.context.describeReplica());
+        synchronized (files) {
+            files.deleteDatabase(closed.getGroupId());
+            if (!stopped) {
+                openReplica(closed.getGroupId(), closed.record, closed.context.log(), closed.isTrusted());
+            }
+        }
+    }
+
     /** Deletes a closed replica. {@code finalRecord} stays, so that starting replicas still learn of its membership. */
     void deleteReplica(LocalReplica<S> closed, ReplicaRecord.Builder finalRecord) {
         LOGGER.info("deleting a replica that is not a member: {}", closed.context.describeReplica());

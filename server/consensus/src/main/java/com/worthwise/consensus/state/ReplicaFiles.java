@@ -176,7 +176,7 @@ public final class ReplicaFiles {
         deleteFirstState(groupId);
     }
 
-    void deleteDatabase(long groupId) {
+    public void deleteDatabase(long groupId) {
         deleteDirectory(DATABASE_DIRECTORY, groupId);
     }
 

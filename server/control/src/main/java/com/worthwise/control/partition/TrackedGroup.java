@@ -144,7 +144,10 @@ public final class TrackedGroup {
                     member.getLearner(),
                     member.getCaughtUp(),
                     member.getCaughtUp() ? 0 : context.getNowMillis() - progressMillis,
-                    member.getCaughtUp() || (report != null && report.status().getAppliedVersion() > 0)));
+                    member.getCaughtUp() || (report != null && report.status().getAppliedVersion() > 0),
+                    report == null
+                            || !report.status().getServing()
+                            || report.status().getAwaitsErasure()));
         }
         return new GroupView(
                 groupId, membership.getMembershipIndex(), getLeaderAddress(), members, membership.getSizeBytes());

@@ -117,10 +117,19 @@ public record ClusterView(
         }
     }
 
-    /** {@code stalledMillis} is the time since the member last was caught up or made progress. */
-    public record MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis, boolean hasData) {
+    /**
+     * {@code stalledMillis} is the time since the member last was caught up or made progress. {@code mayAwaitErasure} is false once the
+     * member itself has reported that it serves and needs no erasure before its promotion.
+     */
+    public record MemberView(
+            Replica replica,
+            boolean learner,
+            boolean caughtUp,
+            long stalledMillis,
+            boolean hasData,
+            boolean mayAwaitErasure) {
         public MemberView(Replica replica, boolean learner, boolean caughtUp, long stalledMillis) {
-            this(replica, learner, caughtUp, stalledMillis, caughtUp);
+            this(replica, learner, caughtUp, stalledMillis, caughtUp, false);
         }
 
         public String getAddress() {

@@ -144,12 +144,17 @@ final class GroupRules {
         boolean repairObsolete = voters.size() >= pool.replicationFactor
                 && voters.stream().anyMatch(voter -> pool.hasReturned(voter.getAddress()))
                 && voters.stream().allMatch(voter -> voter.hasData() && pool.isRetained(voter.getAddress()));
+        boolean repair = anyVoterDown
+                || voters.size() < pool.replicationFactor
+                || !voters.stream().allMatch(MemberView::caughtUp);
         if (repairObsolete
                 || pool.getHealth(learner.getAddress()).isPastRepairDelay()
                 || !pool.isRetained(learner.getAddress())
                 || learner.stalledMillis() > stallTimeoutMillis) {
             changeMembership(round, group, Action.REMOVE_MEMBER, learner);
-        } else if (learner.caughtUp() && pool.getHealth(learner.getAddress()).isUp()) {
+        } else if (learner.caughtUp()
+                && pool.getHealth(learner.getAddress()).isUp()
+                && (repair || !learner.mayAwaitErasure())) {
             changeMembership(round, group, Action.PROMOTE_LEARNER, learner);
         }
     }

@@ -8,6 +8,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
+import com.worthwise.log.rows.ErasureTimes;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
@@ -67,8 +68,10 @@ public final class CopyReader {
     public static ByteString readBatch(Database database, ByteString request, boolean damaged) {
         try (Database.Snapshot snapshot = database.createSnapshot()) {
             return new CopyReader(snapshot, LogTables.parseMessage(CopyCursor.parser(), request), damaged)
-                    .createBatch()
-                    .toByteString();
+                    .createBatch().toBuilder()
+                            .setErasedBeforeWallClockMillis(damaged ? 0 : ErasureTimes.readTime(snapshot))
+                            .build()
+                            .toByteString();
         }
     }
 

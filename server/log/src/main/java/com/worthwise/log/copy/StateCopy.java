@@ -7,6 +7,7 @@ import com.worthwise.log.message.DocumentRow;
 import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.Changes;
+import com.worthwise.log.rows.ErasureTimes;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
@@ -83,6 +84,7 @@ public final class StateCopy {
             }
         }
         reconstructions.forEach((key, reconstruction) -> reconstruction.writeRow(batch, key));
+        inheritErasureTime(database, copied.getErasedBeforeWallClockMillis(), batch);
         CopyCursor cursor = advanceCursor(readCursor(database), copied);
         if (copied.hasPartition() && canFinishCopy(copied.getSourcePosition(), cursor)) {
             if (!copied.getPartition().getRange().equals(reader.readPartition().getRange())) {
@@ -103,6 +105,14 @@ public final class StateCopy {
             batch.put(LogTables.CONTROL, LogTables.COPY_KEY, cursor.toByteArray());
         }
         database.write(batch);
+    }
+
+    private static void inheritErasureTime(Database database, long sourceMillis, WriteBatch batch) {
+        long storedMillis = ErasureTimes.readTime(database);
+        boolean empty = !isUnfinished(database) && readCursor(database).getAfterVersion() == 0;
+        if (sourceMillis < storedMillis || (empty && sourceMillis != 0)) {
+            ErasureTimes.putTime(batch, sourceMillis);
+        }
     }
 
     /** Throws CORRUPT, which rebuilds the replica, if {@code document} omits text that {@code stored} does not have. */

@@ -63,6 +63,9 @@ public final class LogTables {
     /** Present while the change index has entries outside the range. The value is the next version to examine. */
     public static final byte[] SWEEP_KEY = "sweep".getBytes(StandardCharsets.US_ASCII);
 
+    /** The value is a wall clock time (8 bytes) before which nothing in the files was removed. Absent if none is known. */
+    public static final byte[] ERASURE_KEY = "erasure".getBytes(StandardCharsets.US_ASCII);
+
     /** Followed by a text version that no member could supply. It is local to a replica, and the value is empty. */
     private static final byte[] LOST_TEXT_PREFIX = "lost".getBytes(StandardCharsets.US_ASCII);
 

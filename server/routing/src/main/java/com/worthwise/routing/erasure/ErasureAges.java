@@ -6,15 +6,21 @@ import java.time.Duration;
 
 /** The ages of a last erasure at which the next one, or a remedy, is due. Each is a share of {@code erasure.max_delay}. */
 public record ErasureAges(long maxDelayMillis) {
+    /** From this cluster version, replicas store the time of their last erasure. */
+    public static final int CLUSTER_VERSION = 5;
+
     private static final long MIN_RESERVE_MILLIS = Duration.ofHours(1).toMillis();
 
     public static ErasureAges fromSettings(Settings settings) {
         return new ErasureAges(settings.get(ClusterSettings.ERASURE_MAX_DELAY).toMillis());
     }
 
-    /** From this age, the target of a transition is erased before its cut-over, so that a further move cannot overtake the erasure. */
-    public long getCutOverLimitMillis() {
-        return maxDelayMillis - maxDelayMillis / 8;
+    /**
+     * Returns true if the target of a move must be erased before it replaces its source, so that a further move cannot overtake the
+     * erasure. {@code erasedBeforeMillis} is 0 if it is unknown.
+     */
+    public boolean requiresErasureBeforeCutOver(long erasedBeforeMillis, long nowMillis) {
+        return erasedBeforeMillis != 0 && nowMillis - erasedBeforeMillis >= maxDelayMillis - maxDelayMillis / 8;
     }
 
     /** Content that is removed just after one pass has started must be gone when the next one ends. */

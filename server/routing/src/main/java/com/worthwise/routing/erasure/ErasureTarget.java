@@ -35,6 +35,9 @@ public interface ErasureTarget {
         return 0;
     }
 
+    /** Stores {@code wallClockMillis} as the result of {@link #getErasedBeforeMillis} if that is 0, so that copies inherit a deadline. */
+    default void assumeErasedBefore(long wallClockMillis) {}
+
     /** Returns true while the replica is a copy that has not served yet. */
     default boolean isBeingCopied() {
         return false;

@@ -98,6 +98,9 @@ public final class NodeEraser implements ControllerLink.Participant {
                 .register(environment.getMeterRegistry());
         loop.scheduleRepeatedly(CHECK_INTERVAL, () -> {
             receivedReplicas.updateTargets(targetSource.get(), getNowMillis());
+            if (environment.getDisk().getClusterVersion().isActive(ErasureAges.CLUSTER_VERSION)) {
+                receivedReplicas.assumeErasureTimes(record.getStartWallClockMillis());
+            }
             advanceRequestedPass();
             advancePeriodicPass();
             advanceReceiptPass();
@@ -258,6 +261,14 @@ public final class NodeEraser implements ControllerLink.Participant {
     }
 
     private void updateBlockedReason() {
+        Optional<ErasureTarget> slowCopy = receivedReplicas.findRepeatedlyCancelledCopy();
+        if (slowCopy.isPresent()) {
+            environment.reportLateWork();
+            blockedReason = Optional.of("the copy of " + slowCopy.get().getName()
+                    + " keeps starting again, because it takes longer than erasure.max_delay allows:"
+                    + " raise that setting or copy.max_bytes_per_second");
+            return;
+        }
         RequestedPass current = requested;
         blockedReason = Stream.of(current == null ? null : current.pass(), periodicPass, receiptPass)
                 .filter(Objects::nonNull)

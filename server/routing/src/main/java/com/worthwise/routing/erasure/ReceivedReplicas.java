@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -38,12 +39,15 @@ final class ReceivedReplicas {
         long receiptMillis;
         boolean copyCancelled;
 
+        /** Includes the cancellations of the earlier targets with the same name. */
+        int cancelCount;
+
         /** The lowest time that the target has reported, or 0. Its exports can hold the content until the shared targets are erased. */
         long inheritedMillis;
 
-        Receipt(long receiptMillis, boolean copyCancelled) {
+        Receipt(long receiptMillis, int cancelCount) {
             this.receiptMillis = receiptMillis;
-            this.copyCancelled = copyCancelled;
+            this.cancelCount = cancelCount;
         }
 
         /** A source that reports no time can have been about to start a pass. */
@@ -61,7 +65,7 @@ final class ReceivedReplicas {
                 unopenedNames.add(target.getName());
             }
             if (receiptMillis != 0 || target.wasOpenedIncomplete()) {
-                receipts.put(target, new Receipt(receiptMillis != 0 ? receiptMillis : nowMillis, false));
+                receipts.put(target, new Receipt(receiptMillis != 0 ? receiptMillis : nowMillis, 0));
             }
         }
     }
@@ -111,20 +115,42 @@ final class ReceivedReplicas {
     }
 
     /**
-     * Cancels each copy whose content is about to miss its deadline. One that began after that limit, or was cancelled before,
-     * continues, because another attempt would be no better and a repair must end.
+     * Cancels each copy whose content is about to miss its deadline. One that began after that limit continues, because another
+     * attempt would be no better. A limit that is only assumed applies once: the source of a file copy enforces the true one, and a
+     * rebuild from the log may be the shard's only replica.
      */
     void cancelExpiringCopies(long nowMillis) {
         receipts.forEach((target, receipt) -> {
             long limitMillis = receipt.getErasedBeforeMillis() + ages.getCopyLimitMillis();
             if (!receipt.copyCancelled
+                    && (receipt.cancelCount == 0 || receipt.inheritedMillis != 0)
                     && receipt.receiptMillis < limitMillis
                     && limitMillis <= nowMillis
                     && target.isBeingCopied()) {
                 receipt.copyCancelled = true;
+                receipt.cancelCount++;
                 target.cancelCopy();
             }
         });
+    }
+
+    /** Returns a copy that was cancelled again after a whole interval between two erasures of its source, and so may never end. */
+    Optional<ErasureTarget> findRepeatedlyCancelledCopy() {
+        return receipts.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().cancelCount > 1 && entry.getKey().isBeingCopied())
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Gives each complete replica without a time of erasure that of its receipt, or else {@code lastPassMillis}. */
+    void assumeErasureTimes(long lastPassMillis) {
+        for (ErasureTarget target : knownTargets) {
+            if (target.getErasedBeforeMillis() == 0 && !target.isBeingCopied()) {
+                Receipt receipt = receipts.get(target);
+                target.assumeErasedBefore(receipt == null ? lastPassMillis : receipt.getErasedBeforeMillis());
+            }
+        }
     }
 
     /** Forgets the replicas that {@code pass} has erased, once it has erased the shared targets after them. */
@@ -165,12 +191,12 @@ final class ReceivedReplicas {
             if (unchanged != null) {
                 receipts.put(target, unchanged);
             } else if (predecessor != null) {
-                boolean restarted = predecessor.copyCancelled && target.wasOpenedIncomplete();
+                boolean restarted = predecessor.cancelCount > 0 && target.wasOpenedIncomplete();
                 receipts.put(
                         target,
-                        new Receipt(restarted ? nowMillis : predecessor.receiptMillis, predecessor.copyCancelled));
+                        new Receipt(restarted ? nowMillis : predecessor.receiptMillis, predecessor.cancelCount));
             } else if (received) {
-                receipts.put(target, new Receipt(nowMillis, false));
+                receipts.put(target, new Receipt(nowMillis, 0));
             }
         }
     }

@@ -30,15 +30,17 @@
  *
  * <h2>Copies</h2>
  *
- * <p>A store replica records the start of its last erasure in its checkpoint, and a copy inherits that time, and so the
- * deadline. Without it, as for a log replica or files that are still arriving, the source counts as having been due for
- * a pass. {@link ErasureAges} has the ages at which these remedies apply:
+ * <p>A replica stores the start of its last erasure, and a copy inherits that time, and so the deadline. Without it, as
+ * for files that are still arriving, the source counts as having been due for a pass, and the complete replica stores
+ * that assumption. {@link ErasureAges} has the ages at which these remedies apply:
  *
  * <ol>
  *   <li>A 48th of the delay after its source's pass was due, a received replica is erased without a further wait.
- *   <li>From seven eighths, the target of a transition has an attempt before it cuts over.
- *   <li>A 48th before the deadline, an unfinished store copy is deleted and starts again, once, and the source closes
- *       its export.
+ *   <li>From seven eighths, the target of a transition has an attempt before it cuts over. So has a log learner
+ *       before its promotion, except in a repair.
+ *   <li>A 48th before the deadline, an unfinished copy is deleted and starts again, and the source closes its export. A
+ *       copy that takes longer than the interval of its source's passes therefore never ends, and the node names that
+ *       cause. A rebuild from the log starts again only once, and a log replica that had a state of its own never.
  * </ol>
  *
  * <h2>Steps</h2>

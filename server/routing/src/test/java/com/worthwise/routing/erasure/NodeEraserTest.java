@@ -11,7 +11,6 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.settings.Settings;
-import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeEraserTest {
     private static final Duration MAX_DELAY = Duration.ofMinutes(10);
@@ -75,8 +73,7 @@ class NodeEraserTest {
             assertThat(simulation.getNowNanos() - Math.min(replica.erasedBeforeNanos, sharedFiles.erasedBeforeNanos))
                     .isLessThan(MAX_DELAY.toNanos());
             if (restarting && second % 61 == 0) {
-                node.crash();
-                startNode();
+                restartNode();
             }
         }
         assertThat(replica.erasureCount)
@@ -92,8 +89,7 @@ class NodeEraserTest {
                 .toList();
         replicas.forEach(large -> large.sizeBytes = 10L << 30);
         targets.addAll(replicas);
-        node.crash();
-        startNode();
+        restartNode();
         for (int second = 1; second <= 3600; second++) {
             node.getBackgroundBudget().chargeBytes(busy ? 1 << 30 : 0);
             simulation.runFor(Duration.ofSeconds(1));
@@ -102,8 +98,7 @@ class NodeEraserTest {
                         .isLessThan(MAX_DELAY.toNanos());
             }
             if (restarting && second % 61 == 0) {
-                node.crash();
-                startNode();
+                restartNode();
             }
             if (!restarting && replicas.getLast().erasureCount == 1 && replicas.getFirst().erasureCount == 1) {
                 assertThat(Duration.ofNanos(
@@ -121,8 +116,7 @@ class NodeEraserTest {
         slow.duration = MAX_DELAY.multipliedBy(6).dividedBy(10);
         slow.remainingFailureCount = failureCount;
         targets.add(slow);
-        node.crash();
-        startNode();
+        restartNode();
 
         simulation.runUntil("the slow erasure has ended", MAX_DELAY.multipliedBy(3), () -> slow.erasureCount > 0);
         simulation.runFor(ERASURE_DURATION.multipliedBy(2));
@@ -140,8 +134,7 @@ class NodeEraserTest {
             target.duration = Duration.ofSeconds(durationSeconds);
             targets.add(target);
         }
-        node.crash();
-        startNode();
+        restartNode();
 
         boolean starved = false;
         while (node.getMeterRegistry().counter("worthwise.erasure.passes").count() == 0) {
@@ -174,8 +167,7 @@ class NodeEraserTest {
         assertThat(replica.erasureCount).isEqualTo(opened.erasureCount).isOne();
         assertThat(sharedFiles.erasedBeforeNanos)
                 .isGreaterThanOrEqualTo(opened.erasedBeforeNanos + ERASURE_DURATION.toNanos());
-        node.crash();
-        startNode();
+        restartNode();
         assertThat(getStatus().getOperationId()).isEqualTo("compaction");
     }
 
@@ -187,8 +179,7 @@ class NodeEraserTest {
         targets.add(received);
         simulation.runFor(Duration.ofSeconds(1));
         if (restarting) {
-            node.crash();
-            startNode();
+            restartNode();
         }
 
         simulation.runFor(MAX_DELAY.dividedBy(8));
@@ -200,16 +191,8 @@ class NodeEraserTest {
 
     @Test
     void erasesAReplicaThatKeepsMovingBeforeItsReceiptPass() {
-        int erasureCount = 0;
-        for (int moveIndex = 0; moveIndex < 12; moveIndex++) {
-            Target received = new Target("move " + moveIndex, false);
-            targets.add(received);
-            simulation.runFor(MAX_DELAY.dividedBy(50));
-            erasureCount += received.erasureCount;
-            targets.remove(received);
-        }
-
-        assertThat(erasureCount).isPositive();
+        assertThat(countErasuresDuringMoves(12, MAX_DELAY.dividedBy(50), ERASURE_DURATION))
+                .isPositive();
     }
 
     @Test
@@ -255,26 +238,16 @@ class NodeEraserTest {
         assertThat(received.erasureCount).isOne();
     }
 
-    /** The moves last for the quarter of the delay that remains when the source's pass is due. */
+    /** The moves last for the quarter of the delay that remains when the source's pass is due. The first source reports no time. */
     @Test
-    @ExpectedToFail(value = "A log replica inherits no time of erasure", withExceptions = KnownFailure.class)
     void erasesALogReplicaThatNeverStaysOnANode() {
-        int erasureCount = 0;
-        for (int moveIndex = 0; moveIndex < 100; moveIndex++) {
-            Target received = new Target("move " + moveIndex, false);
-            received.duration = Duration.ofMillis(100);
-            targets.add(received);
-            simulation.runFor(MAX_DELAY.dividedBy(400));
-            erasureCount += received.erasureCount;
-            targets.remove(received);
-        }
+        node.getDisk().getClusterVersion().raiseVersions(ErasureAges.CLUSTER_VERSION, ErasureAges.CLUSTER_VERSION);
 
-        int totalCount = erasureCount;
-        KnownFailure.runAssertion(() -> assertThat(totalCount).isPositive());
+        assertThat(countErasuresDuringMoves(100, MAX_DELAY.dividedBy(400), Duration.ofMillis(100)))
+                .isPositive();
     }
 
     @Test
-    @ExpectedToFail(value = "A copy starts again only once, so that a repair ends", withExceptions = KnownFailure.class)
     void erasesACopyThatSpansTwoDeadlines() {
         Target first = addCopy(MAX_DELAY.minusMinutes(1));
         simulation.runFor(Duration.ofMinutes(1));
@@ -284,7 +257,41 @@ class NodeEraserTest {
 
         simulation.runFor(MAX_DELAY);
 
-        KnownFailure.runAssertion(() -> assertThat(second.cancelCount).isOne());
+        assertThat(second.cancelCount).isOne();
+        assertThat(eraser.findBlockedErasure().orElseThrow().getDetail()).contains("keeps starting again");
+    }
+
+    @Test
+    void rebuildFromTheLogStartsAgainOnlyOnce() {
+        for (int expectedCount : List.of(1, 0)) {
+            Target rebuild = addCopy(Duration.ZERO);
+            rebuild.inheritedMillis = 0;
+            simulation.runFor(MAX_DELAY.multipliedBy(2));
+            assertThat(rebuild.cancelCount).isEqualTo(expectedCount);
+            targets.remove(rebuild);
+        }
+    }
+
+    /** Each replica replaces the previous one, and inherits its time of erasure. */
+    private int countErasuresDuringMoves(int moveCount, Duration moveInterval, Duration erasureDuration) {
+        int erasureCount = 0;
+        long inheritedMillis = 0;
+        for (int moveIndex = 0; moveIndex < moveCount; moveIndex++) {
+            Target received = new Target("move " + moveIndex, false);
+            received.duration = erasureDuration;
+            received.inheritedMillis = inheritedMillis;
+            targets.add(received);
+            simulation.runFor(moveInterval);
+            inheritedMillis = received.inheritedMillis;
+            erasureCount += received.erasureCount;
+            targets.remove(received);
+        }
+        return erasureCount;
+    }
+
+    private void restartNode() {
+        node.crash();
+        startNode();
     }
 
     /** Adds a copy that never finishes, of a source that was erased {@code sourceAge} ago. */
@@ -338,6 +345,16 @@ class NodeEraserTest {
         @Override
         public long getErasedBeforeMillis() {
             return inheritedMillis;
+        }
+
+        @Override
+        public void assumeErasedBefore(long wallClockMillis) {
+            inheritedMillis = wallClockMillis;
+        }
+
+        @Override
+        public boolean wasOpenedIncomplete() {
+            return beingCopied;
         }
 
         @Override

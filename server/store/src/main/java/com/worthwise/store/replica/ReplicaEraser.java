@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaEraser implements ErasureTarget {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaEraser.class);
-    private static final int CHECKPOINT_FIELDS_CLUSTER_VERSION = 5;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
     /** What remains of a retired replica's grace period. Its successors need one round trip for the last vectors. */
@@ -84,6 +83,15 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     @Override
+    public void assumeErasedBefore(long wallClockMillis) {
+        replica.getLoop().execute(() -> {
+            if (canRecordErasures() && replica.hasCaughtUp() && getErasedBeforeMillis() == 0) {
+                replica.setErasureTime(wallClockMillis);
+            }
+        });
+    }
+
+    @Override
     public boolean isBeingCopied() {
         return replica.isTransitionTarget() || (replica.wasOpenedIncomplete() && !replica.hasCaughtUp());
     }
@@ -102,11 +110,10 @@ final class ReplicaEraser implements ErasureTarget {
 
     /** Returns true while the replica's deadline is near and it has had no attempt, which the node starts at that age. */
     boolean delaysCutOver() {
-        long erasedBeforeMillis = getErasedBeforeMillis();
-        return erasedBeforeMillis != 0
-                && !attemptedWhileCaughtUp
-                && environment.getClock().getWallClockMillis() - erasedBeforeMillis
-                        >= ErasureAges.fromSettings(environment.getSettings()).getCutOverLimitMillis();
+        return !attemptedWhileCaughtUp
+                && ErasureAges.fromSettings(environment.getSettings())
+                        .requiresErasureBeforeCutOver(
+                                getErasedBeforeMillis(), environment.getClock().getWallClockMillis());
     }
 
     @Override
@@ -182,7 +189,7 @@ final class ReplicaEraser implements ErasureTarget {
     }
 
     private boolean canRecordErasures() {
-        return environment.getDisk().getClusterVersion().isActive(CHECKPOINT_FIELDS_CLUSTER_VERSION);
+        return environment.getDisk().getClusterVersion().isActive(ErasureAges.CLUSTER_VERSION);
     }
 
     boolean isWaitingForFeed() {

@@ -610,10 +610,15 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     }
 
     /** Records that the files hold nothing that was removed before {@code wallClockMillis}. Call it on the loop. */
-    void saveErasureTime(long wallClockMillis) {
+    void setErasureTime(long wallClockMillis) {
         database.updateCheckpoint(database.getCheckpoint().toBuilder()
                 .setErasedBeforeWallClockMillis(wallClockMillis)
                 .build());
+    }
+
+    /** Like {@link #setErasureTime}, and starts a flush. */
+    void saveErasureTime(long wallClockMillis) {
+        setErasureTime(wallClockMillis);
         if (hasSpaceForFlush()) {
             flushDatabase(context.environment().getFlushExecutor(), () -> {});
         }

@@ -2,8 +2,10 @@ package com.worthwise.system.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.protocol.ClusterSettings;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
+import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.simulator.SimulatedDisk;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are virtual. */
@@ -54,6 +57,66 @@ class ErasureSimulationTest {
         assertThat(nodeNames).noneMatch(this::holdsSecret);
     }
 
+    /** The sources have the default delay, which stands for earlier moves that each preceded an erasure. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1TiB"})
+    void logReplicaNearItsDeadlineIsErasedBeforeItsMoveEnds(String minFileCopySize) {
+        api = new SimulatedApi(
+                1, Map.of("copy.min_file_copy_size", minFileCopySize, "log.initial_partition_count", "1"));
+        putPages(1, SECRET);
+        compactCluster();
+        putPages(1, "harmless");
+        api.simulation.runFor(Duration.ofSeconds(540));
+        assertThat(api.cluster.listNodes("log")).allMatch(this::holdsSecret);
+        api.cluster.changeSetting(ClusterSettings.ERASURE_MAX_DELAY, "600s");
+        String targetName = api.cluster.addNode("log");
+        List<Boolean> secretsAtPromotions = new ArrayList<>();
+        api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof ChangeMembershipRequest request
+                    && request.getAction() == ChangeMembershipRequest.Action.PROMOTE_LEARNER
+                    && request.getPartitionId() != 0) {
+                secretsAtPromotions.add(holdsSecret(targetName));
+            }
+            deliver.accept(message.payload());
+        });
+        api.simulation.runFor(Duration.ofSeconds(2));
+
+        runOperation("drains", Map.of("node", "log-1"));
+
+        assertThat(secretsAtPromotions).containsOnly(false);
+    }
+
+    /** The copy takes several times the delay. The pages are edited after it has started again, and has received some of them. */
+    @ParameterizedTest
+    @CsvSource({"text,64,40", "log,1KiB,1000"})
+    void copyOfRowsThatSpansTwoDeadlinesMeetsTheSecond(String role, String bytesPerSecond, int pageCount) {
+        api = new SimulatedApi(
+                1,
+                Map.of(
+                        "erasure.max_delay", MAX_DELAY_SECONDS + "s",
+                        "copy.min_file_copy_size", "1TiB",
+                        "copy.max_bytes_per_second", bytesPerSecond,
+                        "store.batch_size", "4KiB",
+                        "log.initial_partition_count", "1"));
+        putPages(pageCount, SECRET);
+        compactCluster();
+        String targetName = api.cluster.addNode(role);
+        api.simulation.runFor(Duration.ofSeconds(2));
+        api.client.sendRequest("POST", "/v1/admin/drains", Map.of("node", role + "-1"));
+        api.simulation.runFor(Duration.ofSeconds(MAX_DELAY_SECONDS + 20));
+        api.simulation.runUntil("the copy has the secret", Duration.ofMinutes(5), () -> holdsSecret(targetName));
+
+        putPages(pageCount, "harmless");
+        api.simulation.runFor(Duration.ofSeconds(MAX_DELAY_SECONDS));
+
+        assertThat(holdsSecret(targetName)).isFalse();
+        assertThat(api.client
+                        .sendRequest("GET", "/v1/admin/cluster", "")
+                        .requireSuccess()
+                        .toString())
+                .contains("keeps starting again");
+    }
+
     /** The copy starts before its source's pass, and would last beyond the deadline. */
     @ParameterizedTest
     @ValueSource(strings = {"0", "1TiB"})
@@ -69,13 +132,10 @@ class ErasureSimulationTest {
                         "256",
                         "store.batch_size",
                         "4KiB"));
-        List<String> pageIds =
-                IntStream.range(0, 40).mapToObj(index -> "page" + index).toList();
-        pageIds.forEach(id -> api.workspace.putText(id, SECRET + " " + TestWorkspace.createPage(id, 12)));
-        api.waitUntilSettled();
-        runOperation("compactions", Map.of());
+        putPages(40, SECRET);
+        compactCluster();
         long editMillis = api.getNowMillis();
-        pageIds.forEach(id -> api.workspace.putText(id, "harmless " + TestWorkspace.createPage(id, 12)));
+        putPages(40, "harmless");
         runUntilMillis(editMillis + 45_000);
         // Balancing moves the workspace's shard to this node.
         String targetName = api.cluster.addNode("text");
@@ -160,6 +220,17 @@ class ErasureSimulationTest {
                         .searchLatest("{'mode': 'keyword', 'query': 'b0'}")
                         .listHitValues("document_id"))
                 .containsExactly("second");
+    }
+
+    private void putPages(int pageCount, String firstWord) {
+        IntStream.range(0, pageCount)
+                .mapToObj(index -> "page" + index)
+                .forEach(id -> api.workspace.putText(id, firstWord + " " + TestWorkspace.createPage(id, 12)));
+    }
+
+    private void compactCluster() {
+        api.waitUntilSettled();
+        runOperation("compactions", Map.of());
     }
 
     private List<String> listPaths(String nodeName) {
