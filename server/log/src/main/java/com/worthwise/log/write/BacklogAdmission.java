@@ -120,7 +120,8 @@ final class BacklogAdmission {
             long operationBytes = BulkWindow.estimatePacedBytes(operation, decision);
             if (operationBytes > 0
                     && deferrable
-                    && !tracker.admitPacedPut(operation, operationBytes, earlierPacedBytes + pacedBytes, nowMillis)) {
+                    && !tracker.getBulkWindow()
+                            .admitPut(operation, operationBytes, earlierPacedBytes + pacedBytes, nowMillis)) {
                 return Outcome.STORE_LAGGING;
             }
             if (operation.hasPut() && decision instanceof Decision.DocumentChange change && !reserveChunks(change)) {

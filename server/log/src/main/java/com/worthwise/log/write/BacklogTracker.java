@@ -10,7 +10,6 @@ import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ReportBacklogRequest;
 import com.worthwise.protocol.message.ShardDescriptor;
-import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.text.ChunkHash;
 import com.worthwise.protocol.text.ChunkList;
 import com.worthwise.routing.queue.CounterHistory;
@@ -71,10 +70,8 @@ final class BacklogTracker {
         return replicaLags;
     }
 
-    /** Returns true, and counts {@code put}, if the replicas of its key have room for it behind {@code unappliedBytes}. */
-    boolean admitPacedPut(WriteOperation put, long putBytes, long unappliedBytes, long nowMillis) {
-        double pullWindowCount = getVectorShard(put.getKey()).getPullWindow().computeFilledWindowCount(nowMillis);
-        return bulkWindow.admitPut(put, putBytes, unappliedBytes, pullWindowCount, nowMillis);
+    BulkWindow getBulkWindow() {
+        return bulkWindow;
     }
 
     /** Returns the number of distinct hashes in {@code newList} that {@code oldList} lacks. */

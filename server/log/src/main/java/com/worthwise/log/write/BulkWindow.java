@@ -117,11 +117,8 @@ final class BulkWindow {
         return workBytes * addedCount <= MAX_EDIT_BYTES * ChunkList.countChunks(chunkList);
     }
 
-    /**
-     * Returns true, and counts {@code put}, if it fits behind the applied changes and {@code unappliedBytes}, and behind missing
-     * vectors that fill the {@link PullWindow} of its shard {@code pullWindowCount} times.
-     */
-    boolean admitPut(WriteOperation put, long putBytes, long unappliedBytes, double pullWindowCount, long nowMillis) {
+    /** Returns true, and counts {@code put}, if it fits behind the applied changes and {@code unappliedBytes}. */
+    boolean admitPut(WriteOperation put, long putBytes, long unappliedBytes, long nowMillis) {
         if (nowMillis >= intervalEndMillis) {
             intervalEndMillis = nowMillis + RATE_INTERVAL_MILLIS;
             recentBytesByWorkspace = new HashMap<>();
@@ -131,9 +128,6 @@ final class BulkWindow {
                 ByteString.copyFrom(Keys.getWorkspaceKey(put.getKey()).asReadOnlyByteBuffer());
         long workspaceBytes = recentBytesByWorkspace.getOrDefault(workspaceKey, 0L) + putBytes;
         double windowCount = computeWindowCount(put, putBytes, workspaceBytes);
-        if (pullWindowCount >= windowCount) {
-            return false;
-        }
         for (ReplicaProgress replica : replicasById.values()) {
             long waitingBytes = totalBytes + unappliedBytes - replica.appliedBytes.getValue();
             if (waitingBytes >= windowCount * computeWindowBytes(replica, nowMillis)

@@ -32,7 +32,6 @@ final class ShardBacklog {
     private final Map<ByteString, Long> addedCountsByWorkspace = new HashMap<>();
     private final Map<ByteString, Long> reportedCountsByWorkspace = new HashMap<>();
     private final CongestionWindow window = new CongestionWindow(0);
-    private final PullWindow pullWindow = new PullWindow();
     private final long minLargeChunkCount;
     /** The additions up to this version are unknown, because an earlier leader accepted them. */
     private final long assumedVersion;
@@ -43,7 +42,6 @@ final class ShardBacklog {
     private boolean hasSummary;
     private ShardDescriptor shard;
     private long addedCount;
-    private long totalAddedCount;
     private long reportedCount;
     private long appliedVersion;
     private @Nullable Long reportingReplicaId;
@@ -72,19 +70,12 @@ final class ShardBacklog {
     }
 
     void setShard(ShardDescriptor newShard) {
-        shard.getReplicasList().stream()
-                .filter(replica -> !newShard.getReplicasList().contains(replica))
-                .forEach(replica -> pullWindow.removeReplica(replica.getReplicaId()));
         shard = newShard;
     }
 
     /** Returns the window whose completed count is the highest version that any replica has reported. */
     CongestionWindow getWindow() {
         return window;
-    }
-
-    PullWindow getPullWindow() {
-        return pullWindow;
     }
 
     /** Call it while the shard is not congested, with the version of the partition's last bulk put. */
@@ -164,7 +155,6 @@ final class ShardBacklog {
             mergeAdditions();
         }
         appendAddition(new Addition(version, copyKey(workspaceKey), chunkCount));
-        totalAddedCount += chunkCount;
     }
 
     /** Cancels the backlog of a workspace that was deleted at {@code version}, until a report reflects that. */
@@ -175,17 +165,8 @@ final class ShardBacklog {
         }
     }
 
-    void handleReport(ReportBacklogRequest report, long nowMillis) {
-        adoptBestReport(report, nowMillis);
-        pullWindow.recordProgress(
-                report.getReplicaId(),
-                totalAddedCount - getChunkCount(),
-                Math.max(0, report.getPendingCount() - estimatePendingCount(report.getAppliedVersion())),
-                nowMillis);
-    }
-
     /** Adopts {@code report} if it is from the best replica: the one that is furthest and has the least backlog. */
-    private void adoptBestReport(ReportBacklogRequest report, long nowMillis) {
+    void handleReport(ReportBacklogRequest report, long nowMillis) {
         if (reportingReplicaId != null) {
             boolean replaceable = reportingReplicaId == report.getReplicaId()
                     || nowMillis - reportMillis > REPORT_LIFETIME_MILLIS

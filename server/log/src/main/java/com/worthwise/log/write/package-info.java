@@ -72,9 +72,6 @@
  * single puts of a workspace with more get 1.5 times. A replica is ignored after 3 s without progress, or when it
  * trails by 10 s. Both times grow by 5 ms for each KB of its largest waiting change above 256 KiB. If a shard is congested nevertheless, the backlog that bulk puts have left counts against them alone.
  *
- * <p>A vector replica also has a window of 65,536 vectors that its peer has and it lacks ({@link PullWindow}), with the same
- * multiples. It is ignored while it obtains under 1,000 a second.
- *
  * <h2>Log time</h2>
  *
  * <p>The leader stamps each entry with its monotonic clock plus an offset ({@link LogClock}), and proposes an empty
