@@ -1,14 +1,31 @@
-# The sink misses some restores of its source database
+# The sink missed restores of its source database
 
-**Found by:** an independent tester of the clients (a model), on real processes.
+**Found by:** an independent tester of the clients (a model), on real processes. The author of the fix (a model) found the cases of `pg_restore`.
 
 **How it showed:** After PostgreSQL was restored from a copy, two kinds of pages stayed public with `RUNNING` tasks: that of a deleted row whose key is not `document.field`, and that of a row which the restore had made private again.
+So did every page after `pg_restore --clean`, after the slot was created again, and for 30 minutes after PostgreSQL had invalidated it.
 
-**Cause:** With such a key, a stale delete equals that of a former row whose successor another partition has delivered first, so it was ignored. A reverted row has no record at all.
+**Cause:** With such a key, a stale delete equals that of a former row whose successor another partition has delivered first. A reverted row has no record at all. `ResumeFromSlot` had also disabled Debezium's comparison
+of its offset with the slot, and Debezium retries a broken stream without a limit.
 
-**Fix:** A topic with one partition has no other, so its stale delete now restricts the page and fails the task. **Both cases are otherwise open**, and the guide asks for its repair after every restore.
-A falling version or LSN with a rising commit time was considered as a signal. Concurrent transactions give that for versions, the LSN shows it only until the restored log has caught up, and a task that fails for it could not tell when the repair is done.
+**Fix:** The source task fails, because only its offset is outside the database and describes it. These signals were compared by reading Debezium 3.7:
 
-**Test:** `SinkTaskTest.backwardDeleteWithAnotherKeyFailsTheTaskOfTheOnlyPartition`. The two `restoredDatabase*` are expected to fail.
+| Signal | Result |
+|---|---|
+| A version, `source.lsn` or `txId` falls | Concurrent transactions give that too |
+| `source.sequence` falls, or `offset.mismatch.strategy` | They see nothing once the restored log has passed the former position |
+| Snapshot markers | The example takes no snapshot, and one would name no deleted row |
+| A counter in a heartbeat table | The sink would need a second topic and a state for it, and would miss the changes since the last heartbeat |
+| **The last published transaction is missing** | Exact at any position of the log |
 
-**Cost:** None.
+`ResumeFromSlot` keeps the slot before the last published transaction, and stores that one's ID and commit time in the offset. Each new stream must repeat it before any later commit. The example's heartbeat writes a
+logical message, so an idle table has such a commit too. The message has the table's OID, which a restore of the table alone changes. The task fails again at each start, until its offsets are deleted.
+A statement on each connection refuses a lost slot, and `errors.max.retries` ends the stream that `pg_restore --clean` has broken. In the sink, a stale delete in a topic's only partition restricts the page and fails the task.
+
+**Open:** A killed worker forgets what it has published since its last flush, which the example now does every 5 s instead of 60. A restore that undoes only that passes: `ResumeFromSlotTest.killedWorker*`.
+A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions.
+
+**Test:** `ResumeFromSlotTest`, `PostgresPipelineTest.pagesEqualTheRowsAfterAWaitingInsertAHugeRowAndARestore` and `SinkTaskTest.backwardDeleteWithAnotherKeyFailsTheTaskOfTheOnlyPartition`.
+
+**Cost:** A transaction and a record in the topic `notes.message` every 10 s, and PostgreSQL 14. Each start repeats one more transaction. A restore that undoes no change of a row fails the task too,
+as does an eleventh lost connection without a change of a row in between. The transformation depends on the offset keys that Debezium carries for its transaction metadata.

@@ -8,6 +8,10 @@ import com.worthwise.launcher.PortRange;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -154,6 +158,32 @@ final class Pipeline implements AutoCloseable {
                                 "consumer.heartbeat.interval.ms", "1000")),
                 copyExample("source.properties", Map.of("database.port", getPort(0))),
                 copyExample("sink.properties", Map.of("tasks.max", "2")));
+    }
+
+    /** Returns the body of the worker's response for {@code resource} of the source connector, or the error of its connection. */
+    String callSourceApi(String method, String resource) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + getPort(3) + "/connectors/pages-source/" + resource))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        } catch (IOException e) {
+            return e.toString();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    void resetSourceOffsets() {
+        callSourceApi("PUT", "stop");
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> callSourceApi("DELETE", "offsets").contains("have been reset")))
+                .as("the offsets are reset")
+                .isTrue();
+        callSourceApi("PUT", "resume");
     }
 
     @Override

@@ -125,9 +125,28 @@ class PostgresPipelineTest {
                 statement.execute(
                         "DELETE FROM pages WHERE id = 3; UPDATE pages SET readers = '{group:hr}' WHERE id = 4");
                 pipeline.startWorker();
+                assertSourceFails(pipeline, "the database was restored");
+                pipeline.resetSourceOffsets();
                 assertPagesEqualRows(client, statement);
+
+                // As pg_restore --clean --table does. The publication does not have the new table.
+                Polling.waitUntil(
+                        Duration.ofMinutes(3),
+                        () -> pipeline.callSourceApi("GET", "offsets").matches(".*table_id\":[1-9].*"));
+                statement.execute(
+                        "BEGIN; ALTER TABLE pages RENAME TO former; CREATE TABLE pages (LIKE former); COMMIT");
+                assertSourceFails(pipeline, "the table was restored");
             }
         }
+    }
+
+    private void assertSourceFails(Pipeline pipeline, String expectedCause) {
+        Polling.waitUntil(
+                Duration.ofMinutes(3),
+                () -> pipeline.callSourceApi("GET", "status").contains("FAILED"));
+        assertThat(pipeline.callSourceApi("GET", "status"))
+                .as("the source's status, with logs in %s", directory)
+                .contains("FAILED", expectedCause);
     }
 
     /** The insert of row 1 draws its version, and then waits for a transaction that gives the former row a higher one and deletes it. */

@@ -2,7 +2,6 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
@@ -14,7 +13,6 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
-import com.worthwise.simulator.KnownFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,7 +44,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that this test drives as a worker would, against a real cluster. */
 class SinkTaskTest {
@@ -343,32 +340,6 @@ class SinkTaskTest {
 
         assertThatThrownBy(this::deleteRowOfARestoredDatabase).hasMessageContaining("went backwards");
         assertThat(readPage().readers()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The delete equals that of a former row, whose successor another partition has delivered first",
-            withExceptions = KnownFailure.class)
-    void restoredDatabaseLeavesNoPageOfADeleteWithAnotherKey() {
-        Throwable failure = catchThrowable(this::deleteRowOfARestoredDatabase);
-
-        List<String> readers = readPage().readers();
-        KnownFailure.runAssertion(
-                () -> assertThat(failure != null || readers.isEmpty()).isTrue());
-    }
-
-    @Test
-    @ExpectedToFail(value = "No record names a row that the restore has reverted", withExceptions = KnownFailure.class)
-    void restoredDatabaseIsNoticedWithoutAChangeOfARevertedRow() {
-        putRows(createRow(1, ANN), createRow(101, PUBLIC));
-        now = now.plusSeconds(60);
-
-        Throwable failure = catchThrowable(() -> {
-            putRows(replaceField(createRow(3, PUBLIC), "id", 8));
-            waitInEndedPartition(40);
-        });
-
-        KnownFailure.runAssertion(() -> assertThat(failure).isNotNull());
     }
 
     private void deleteRowOfARestoredDatabase() {
