@@ -486,3 +486,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*` | In `0d5065dd`, its p99 limit went from 5 s to 2 s for 150 ms of added latency, and to 6 s for 300 ms. A new case allows 8 s for 500 ms | **Weaker** for 300 ms, by a second reader (a model): neither the commit nor [the bug's entry](bugs/revocations-held-at-a-low-limit.md) shows that 5 s was wrong. Stricter for 150 ms. Every restriction must still be served |
 | `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names. A second reader (a model) found it as strict |
 | `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. Second reader: pending |
+| `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. Second reader: pending |
+| `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. Second reader: pending |

@@ -14,10 +14,9 @@ one's readers. The repeat of a narrowed put got 409, because its readers differe
 Keeping only the readers that all restrictions allowed then narrowed a put between two of them too much. So the row keeps a list, which `SourceOrderTest.anyOrderOfPutsAndRestrictions*` compares with the source order.
 A third tester found that the restore of a workspace dropped the field: `SourceOrderTest.restoreFromABackup*`.
 
-**Open:** An export still omits it, so an older write can undo the restriction in an imported copy: `SourceOrderTest.restoreFromAnExport*`. An entry in `field_sources` would carry it, but release 0.2.0 refuses
-an unknown one and would import nothing of that page. That was not built.
+Later finds: [an export](export-omits-restrictions.md), [an unversioned write](unversioned-write-drops-restriction.md) and [a public list](public-restriction-forgotten.md).
 
 **Test:** `SinkTaskTest.olderRecordUndoesNoRestrictionOfAnInvalidOne` and `RestoreApiTest.restrictionNarrowsTheReadersOfAnOlderWrite`.
 
-**Cost:** A field in the row from cluster version 5, so the fences stay for version 4. It holds four different restrictions. Beyond that, an older write can get too few readers, until the newest one applies. The first restriction of each refused change that is not public is now a write.
+**Cost:** A field in the row from cluster version 5, so the fences stay for version 4. It holds four different restrictions. Beyond that, an older write can get too few readers, until the newest one applies. The first restriction of each refused change is now a write.
 If the source's versions go back below that of an invalid record, that record's readers narrow the page until they have passed it.

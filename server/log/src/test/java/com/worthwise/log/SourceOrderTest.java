@@ -97,19 +97,19 @@ final class SourceOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A record has no field for the source version of a restriction",
-            withExceptions = KnownFailure.class)
-    void restoreFromAnExportKeepsTheSourceVersionOfARestriction() {
-        ByteString restoredKey = Operations.createKey(0, "restored");
-        WriteOperation.Builder restore = createRestoreOfRestriction(5, restoredKey).toBuilder();
-        restore.getRestoreBuilder().clearReaderLimits();
-        replica.write(restore.build());
+    void unversionedPatchKeepsTheSourceVersionOfARestriction() {
+        ByteString key = Operations.createKey(0, "restored");
+        replica.write(createRestoreOfRestriction(10, key));
+        replica.write(createPublicPut(key, 1));
+        replica.write(WriteOperation.newBuilder()
+                .setKey(key)
+                .setPatch(PatchDocument.newBuilder().setReaders(createReaders("ann")))
+                .build());
+        assertThat(readRow(key).getReaders()).isEqualTo(createReaders("ann"));
 
-        replica.write(createPublicPut(restoredKey, 2));
+        replica.write(createPublicPut(key, 5));
 
-        StringList readers = readRow(restoredKey).getReaders();
-        KnownFailure.runAssertion(() -> assertThat(readers).isEqualTo(createReaders("hr")));
+        assertThat(readRow(key).getReaders()).isEqualTo(createReaders("hr"));
     }
 
     /** With more than four restrictions, a page may have fewer readers than in source order, but never more. */

@@ -31,10 +31,14 @@ public final class HeapSizes {
         PutDocument put =
                 operation.hasPut() ? operation.getPut() : operation.getRestore().getTombstone();
         PatchDocument patch = operation.getPatch();
+        int readerCount = put.getReaders().getValuesCount();
+        for (int index = 0; index < operation.getRestore().getReaderLimitsCount(); index++) {
+            readerCount +=
+                    operation.getRestore().getReaderLimits(index).getReaders().getValuesCount();
+        }
         return DOCUMENT_BYTES
                 + (long) operation.getSerializedSize()
-                + estimateOverhead(
-                        put.getReaders().getValuesCount(), put.getHeader().getAttributesList())
+                + estimateOverhead(readerCount, put.getHeader().getAttributesList())
                 + estimateOverhead(
                         patch.getReaders().getValuesCount(),
                         patch.getAttributes().getAttributesList());

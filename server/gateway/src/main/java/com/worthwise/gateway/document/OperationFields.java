@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class OperationFields {
     private static final int MAX_TEXT_BYTES = 4 << 20;
     private static final int MAX_TITLE_BYTES = 4 << 10;
-    private static final int MAX_READER_COUNT = 1000;
+    static final int MAX_READER_COUNT = 1000;
     private static final StringList DEFAULT_READERS =
             StringList.newBuilder().addValues("*").build();
 

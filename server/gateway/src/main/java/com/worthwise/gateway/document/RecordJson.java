@@ -13,12 +13,14 @@ import com.worthwise.protocol.message.DocumentHeader;
 import com.worthwise.protocol.message.FieldSource;
 import com.worthwise.protocol.message.ListRecordsResponse;
 import com.worthwise.protocol.message.PutDocument;
+import com.worthwise.protocol.message.ReaderLimit;
 import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.text.DocumentText;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@code field_sources} has {@code "VERSION:DIGEST"} or {@code "none"} for each field whose source differs from the
  * one that a single put or delete of the record would give it. {@code "lost"} marks a row whose sources damage has destroyed.
- * The suffix {@code ":unversioned"} stands for {@link FieldSource#getUnversioned}.
+ * The suffix {@code ":unversioned"} stands for {@link FieldSource#getUnversioned}. {@link ReaderLimitsJson} has one more entry.
  */
 final class RecordJson {
     /** In the order of {@link Restore#getSourcesList}. */
@@ -44,6 +46,7 @@ final class RecordJson {
     private static final Pattern SOURCE = Pattern.compile("(\\d{1,16}):(|[0-9a-f]{32})(" + UNVERSIONED_SUFFIX + ")?");
 
     private final Map<String, FieldSource> sourcesByField = new HashMap<>();
+    private List<ReaderLimit> readerLimits = List.of();
     private boolean deleted;
     private boolean sourcesLost;
     private boolean overwrite;
@@ -71,29 +74,31 @@ final class RecordJson {
         if (text != null || header.getAttributesCount() > 0) {
             AttributeJson.writeAttributesField(json, header.getAttributesList());
         }
+        Map<String, String> fieldSources = new LinkedHashMap<>();
         if (record.getSourcesLost()) {
-            json.writeObjectFieldStart("field_sources");
-            json.writeStringField(FIELD_NAMES.getFirst(), LOST_SOURCE);
-            json.writeEndObject();
-            return;
-        }
-        if (record.getSourcesCount() == 0) {
-            return;
-        }
-        long sourceVersion = record.getSourcesList().stream()
-                .mapToLong(FieldSource::getSourceVersion)
-                .max()
-                .orElseThrow();
-        json.writeNumberField("source_version", sourceVersion);
-        boolean hasNoReadersSource =
-                text != null && !record.getSources(READERS_INDEX).hasSourceVersion();
-        List<FieldSource> defaults = listDefaultSources(sourceVersion, text, header, readers, hasNoReadersSource);
-        if (!defaults.equals(record.getSourcesList())) {
-            json.writeObjectFieldStart("field_sources");
+            fieldSources.put(FIELD_NAMES.getFirst(), LOST_SOURCE);
+        } else if (record.getSourcesCount() > 0) {
+            long sourceVersion = record.getSourcesList().stream()
+                    .mapToLong(FieldSource::getSourceVersion)
+                    .max()
+                    .orElseThrow();
+            json.writeNumberField("source_version", sourceVersion);
+            boolean hasNoReadersSource =
+                    text != null && !record.getSources(READERS_INDEX).hasSourceVersion();
+            List<FieldSource> defaults = listDefaultSources(sourceVersion, text, header, readers, hasNoReadersSource);
             for (int index = 0; index < defaults.size(); index++) {
                 if (!defaults.get(index).equals(record.getSources(index))) {
-                    json.writeStringField(FIELD_NAMES.get(index), formatSource(record.getSources(index)));
+                    fieldSources.put(FIELD_NAMES.get(index), formatSource(record.getSources(index)));
                 }
+            }
+        }
+        if (record.getReaderLimitsCount() > 0) {
+            fieldSources.put(ReaderLimitsJson.FIELD_NAME, ReaderLimitsJson.formatLimits(record.getReaderLimitsList()));
+        }
+        if (!fieldSources.isEmpty()) {
+            json.writeObjectFieldStart("field_sources");
+            for (Map.Entry<String, String> entry : fieldSources.entrySet()) {
+                json.writeStringField(entry.getKey(), entry.getValue());
             }
             json.writeEndObject();
         }
@@ -127,7 +132,8 @@ final class RecordJson {
                 .setReplacesSources(overwrite)
                 .setKeepChanges(keepChanges)
                 .setKeepAttributes(keepAttributes)
-                .setSourcesLost(sourcesLost);
+                .setSourcesLost(sourcesLost)
+                .addAllReaderLimits(readerLimits);
         if (ifUnchangedSince != null) {
             restore.setIfUnchangedSince(ifUnchangedSince);
         }
@@ -151,6 +157,10 @@ final class RecordJson {
     }
 
     private void readSource(JsonInput input, String name) throws IOException {
+        if (name.equals(ReaderLimitsJson.FIELD_NAME)) {
+            readerLimits = ReaderLimitsJson.readLimits(input);
+            return;
+        }
         if (!FIELD_NAMES.contains(name)) {
             throw JsonInput.createUnknownFieldError(name);
         }

@@ -95,8 +95,8 @@ public final class DocumentWrites {
                         textStatus.lost(),
                         this::hasEqualText)
                 : checkConditions(operation, fields, previous);
-        if (result != null && result.getUnchanged() && operation.getRestore().getReplacesSources() && changesLimits) {
-            return createChange(fields);
+        if (result != null && result.getUnchanged() && operation.hasRestore() && changesLimits) {
+            result = null;
         }
         if (result == null && ReaderLimits.exceedsLimits(operation, previous)) {
             result = Decision.createResult(Outcome.STALE_SOURCE_VERSION, 0);

@@ -29,9 +29,15 @@ final class ReaderLimits {
         if (operation.hasRestriction()) {
             return addRestriction(operation, stored);
         }
-        return SourceOrder.selectFields(operation, stored).contains(Field.READERS)
+        // A write without a source version follows only the stored ones, which are below every limit.
+        List<ReaderLimit> limits = isOrdered(operation)
+                        && SourceOrder.selectFields(operation, stored).contains(Field.READERS)
                 ? listLaterLimits(operation, stored)
                 : stored.getReaderLimitsList();
+        for (ReaderLimit limit : operation.getRestore().getReaderLimitsList()) {
+            limits = addLimit(limits, limit, stored);
+        }
+        return limits;
     }
 
     /** Returns {@code operation} with the readers that it sets in {@code stored}. A restore is never narrowed. */
@@ -67,15 +73,18 @@ final class ReaderLimits {
                 .setSourceVersion(restriction.getSourceVersion())
                 .setReaders(operation.getPatch().getReaders())
                 .build();
-        if (!restriction.hasSourceVersion()
-                || operation.hasIfVersion()
-                || ReaderRestrictions.isPublic(added.getReaders())
-                || LostSources.hasLostSources(stored)
+        return !restriction.hasSourceVersion() || operation.hasIfVersion()
+                ? stored.getReaderLimitsList()
+                : addLimit(stored.getReaderLimitsList(), added, stored);
+    }
+
+    private static List<ReaderLimit> addLimit(List<ReaderLimit> known, ReaderLimit added, DocumentRow stored) {
+        if (LostSources.hasLostSources(stored)
                 || added.getSourceVersion() <= SourceOrder.getSourceVersion(stored, Field.READERS)
-                || stored.getReaderLimitsList().stream().anyMatch(limit -> impliesLimit(limit, added))) {
-            return stored.getReaderLimitsList();
+                || known.stream().anyMatch(limit -> impliesLimit(limit, added))) {
+            return known;
         }
-        List<ReaderLimit> limits = new ArrayList<>(stored.getReaderLimitsList());
+        List<ReaderLimit> limits = new ArrayList<>(known);
         limits.removeIf(limit -> impliesLimit(added, limit));
         limits.add(added);
         limits.sort(Comparator.comparingLong(ReaderLimit::getSourceVersion));
@@ -96,15 +105,18 @@ final class ReaderLimits {
                 && applyLimits(limit.getReaders(), List.of(other)).equals(limit.getReaders());
     }
 
-    /** A write without a source version, and an overwriting restore, follow every restriction. */
-    private static List<ReaderLimit> listLaterLimits(WriteOperation operation, DocumentRow stored) {
+    /** No restriction narrows a write without a source version, or an overwriting restore. */
+    private static boolean isOrdered(WriteOperation operation) {
         Restore restore = operation.getRestore();
-        boolean isOrdered = restore.getSourcesCount() > 0 ? !restore.getOverwrite() : operation.hasSourceVersion();
-        if (stored.getReaderLimitsCount() == 0 || !isOrdered) {
+        return restore.getSourcesCount() > 0 ? !restore.getOverwrite() : operation.hasSourceVersion();
+    }
+
+    private static List<ReaderLimit> listLaterLimits(WriteOperation operation, DocumentRow stored) {
+        if (stored.getReaderLimitsCount() == 0 || !isOrdered(operation)) {
             return List.of();
         }
         long sourceVersion = operation.hasRestore()
-                ? restore.getSources(Field.READERS.ordinal()).getSourceVersion()
+                ? operation.getRestore().getSources(Field.READERS.ordinal()).getSourceVersion()
                 : operation.getSourceVersion();
         return stored.getReaderLimitsList().stream()
                 .filter(limit -> limit.getSourceVersion() > sourceVersion)

@@ -103,7 +103,8 @@ public final class ListingQueries {
                                 .setDocument(
                                         change.toBuilder().clearReaders().setHeader(DocumentRestore.getFields(row)))
                                 .setSourcesLost(row.getSourcesLost())
-                                .addAllSources(DocumentRestore.listSources(row));
+                                .addAllSources(DocumentRestore.listSources(row))
+                                .addAllReaderLimits(row.getReaderLimitsList());
                         if (row.hasReaders()) {
                             record.setReaders(row.getReaders());
                         }

@@ -3,8 +3,11 @@ package com.worthwise.system.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.system.ClusterExtension;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +185,51 @@ class RestoreApiTest {
         assertField("readers", "['bob']");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false, false", "true, true, false", "false, false, false", "true, false, true"})
+    void restoreFromAnExportKeepsTheSourceVersionsOfRestrictions(
+            boolean pageExists, boolean overwrites, boolean copyIsEqual) {
+        if (pageExists) {
+            writePage("put", "'text': 'one', 'source_version': 1, 'readers': ['*']", 200);
+        }
+        writePage("restrict", "'source_version': 5, 'readers': ['ann', 'bob']", 200);
+        writePage("restrict", "'source_version': 7, 'readers': ['ann', 'eve']", 200);
+        ObjectNode record = (ObjectNode) client.sendRequest("GET", "/v1/workspaces/" + workspace.id() + "/records")
+                .requireSuccess()
+                .requiredAt("/records/0");
+        record.put("op", "restore").put("workspace_id", workspace.id()).put("document_id", "copy");
+        if (copyIsEqual) {
+            // As a release without restrictions has exported it.
+            ObjectNode formerRecord = record.deepCopy();
+            formerRecord.withObjectProperty("field_sources").remove("restrictions");
+            sendOperation(formerRecord.toString(), 200);
+        }
+        String restore = record.put("overwrite", overwrites).toString();
+        JsonNode version = sendOperation(restore, 200).required("version");
+        assertThat(sendOperation(restore, 200).required("version")).isEqualTo(version);
+
+        Map<Integer, String> readersBySourceVersion =
+                new TreeMap<>(Map.of(2, "['ann']", 6, "['ann', 'eve']", 8, "['*']"));
+        readersBySourceVersion.forEach((sourceVersion, expectedJson) -> {
+            writeDocument("copy", "put", "'text': 'two', 'readers': ['*'], 'source_version': " + sourceVersion, 200);
+            assertThat(workspace.getDocument("copy").requireSuccess().required("readers"))
+                    .isEqualTo(ApiClient.parseJson(expectedJson));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"['*', 'guest']", "['*']", ""})
+    void olderPublicWriteBringsBackNoRemovedReader(String storedReaders) {
+        if (!storedReaders.isEmpty()) {
+            writePage("put", "'text': 'one', 'source_version': 1, 'readers': " + storedReaders, 200);
+        }
+        writePage("restrict", "'source_version': 10, 'readers': ['*']", 200);
+
+        writePage("put", "'text': 'two', 'source_version': 5, 'readers': ['*', 'guest']", 200);
+
+        assertField("readers", "['*']");
+    }
+
     @Test
     void restrictionOfAnAbsentDocumentReturnsAnExistingVersion() {
         long version = workspace.putText("other", "one");
@@ -209,8 +257,18 @@ class RestoreApiTest {
     }
 
     private JsonNode writePage(String operationName, String fields, int expectedStatus) {
-        String body = "{'operations': [{'op': '%s', 'workspace_id': '%s', 'document_id': 'page', %s}]}"
-                .formatted(operationName, workspace.id(), fields);
+        return writeDocument("page", operationName, fields, expectedStatus);
+    }
+
+    private JsonNode writeDocument(String documentId, String operationName, String fields, int expectedStatus) {
+        return sendOperation(
+                "{'op': '%s', 'workspace_id': '%s', 'document_id': '%s', %s}"
+                        .formatted(operationName, workspace.id(), documentId, fields),
+                expectedStatus);
+    }
+
+    private JsonNode sendOperation(String operation, int expectedStatus) {
+        String body = "{'operations': [" + operation + "]}";
         JsonNode result =
                 client.sendRequest("POST", "/v1/batch", body).requireSuccess().requiredAt("/results/0");
         assertThat(result.required("status").asInt()).as("%s", result).isEqualTo(expectedStatus);

@@ -275,6 +275,27 @@ final class ImportFailureTest {
         assertThat(result.errors()).contains("in.jsonl:5: not imported");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void exportedRestrictionNarrowsAnOlderPut(boolean precedesImport) throws IOException {
+        String line = """
+                {"document_id": "a", "text": "one", "source_version": 1, "readers": ["hr"], \
+                "field_sources": {"restrictions": "5:{\\"restrictions\\":[[5,[\\"hr\\"]]]}"}}
+                """;
+        DocumentWrite olderPut =
+                DocumentWrite.ofText("three").withReaders(List.of("*")).withSourceVersion(3);
+        if (precedesImport) {
+            client.putDocument(workspaceId, "a", olderPut);
+        }
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), line));
+        if (!precedesImport) {
+            client.putDocument(workspaceId, "a", olderPut);
+        }
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+    }
+
     @Test
     void tombstoneKeepsTheReadersOfAStaleLineForALaterPut() throws IOException {
         String lines = """

@@ -247,7 +247,8 @@ final class RecordWriter {
     private boolean needsRestriction(PendingRecord entry) {
         return !entry.restrictionSent
                 && (CONTENT_REFUSALS.contains(entry.getResult().status())
-                        || QUOTA_EXCEEDED.equals(entry.getResult().code()))
+                        || QUOTA_EXCEEDED.equals(entry.getResult().code())
+                        || (entry.getResult().status() == 409 && RefusedReaders.hasRestrictions(entry.document)))
                 && entry.record.document().readers() != null
                 && !isUnorderedCopy(entry)
                 && !precedesDeletion(entry);

@@ -63,7 +63,13 @@ final class RefusedReaders {
                 entry,
                 document.sourceVersion() == null || options.overwrite()
                         ? operation
-                        : operation.withSourceVersion(getFieldSourceVersion(document, "readers")));
+                        : operation.withSourceVersion(getFieldSourceVersion(
+                                document, hasRestrictions(document) ? "restrictions" : "readers")));
+    }
+
+    /** A restriction has a higher source version than the readers, so it can be newer than a page that supersedes the record. */
+    static boolean hasRestrictions(DocumentRecord document) {
+        return document.fieldSources() != null && document.fieldSources().containsKey("restrictions");
     }
 
     /** Returns the next attempt, or reports the outcome. */
@@ -72,6 +78,12 @@ final class RefusedReaders {
         if (result.liveVersion() != null) {
             // No if_version matches a tombstone.
             WriteOperation sent = restriction.operation();
+            if (result.liveVersion() == 0
+                    && !result.retainsReaders()
+                    && Objects.requireNonNull(sent.fields().readers()).contains("*")) {
+                // No reader can be removed, and the restriction would leave a tombstone.
+                return Optional.empty();
+            }
             Long ifVersion = result.liveVersion() == 0 ? null : result.liveVersion();
             return Optional.of(new Restriction(
                     restriction.entry(),

@@ -1,0 +1,13 @@
+# An older write gave a removed guest access again
+
+**Found by:** an independent tester of the core (a model), on real processes.
+
+**How it showed:** After `restrict` 10 to `["*"]`, a delayed put 5 with `["*", "guest"]` let `guest` find the page.
+
+**Cause:** The row remembered no restriction whose list has `*`, although two such lists are intersected.
+
+**Fix:** It remembers every versioned restriction. Remembering only those that remove a stored reader was tried first, and missed a guest whom the delayed put adds.
+
+**Test:** `RestoreApiTest.olderPublicWriteBringsBackNoRemovedReader`.
+
+**Cost:** The restriction of a refused public put is a write too, and leaves a tombstone for an absent page. `import` omits that one.
