@@ -29,12 +29,12 @@ public final class AdmissionControl {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionControl.class);
 
-    private static final int MAX_BUSY_FLOW_COUNT = 1024;
+    /** An overload can make all flows busy, and none could lower the latency alone. So the others steer the shared limits. */
+    private static final int MAX_BUSY_FLOW_COUNT = 8;
 
-    /** With this many busy flows, each gives the shared limits one sample in {@link #BUSY_SAMPLE_NANOS}. */
-    private static final int MANY_BUSY_FLOW_COUNT = 16;
+    /** Revocations pass no shared queue, so their flows get a queue beyond that count. */
+    private static final int MAX_REVOCATION_FLOW_COUNT = 1024;
 
-    private static final long BUSY_SAMPLE_NANOS = 250_000_000;
     private static final double MIN_PARTITION_LIMIT = 4;
     private static final double MIN_PARTITION_WRITE_LIMIT = 16;
     private static final double MIN_GATEWAY_LIMIT = 8;
@@ -102,7 +102,6 @@ public final class AdmissionControl {
         final FlowKey key;
         int requestCount;
         long cost;
-        long sharedSampleNanos;
 
         @Nullable
         AdmissionQueue queue;
@@ -122,9 +121,11 @@ public final class AdmissionControl {
         /** For the writes of flows without a queue, so that a slow log or a lagging store throttles no read. */
         final AdmissionQueue writes;
 
+        final ImportPacer imports;
         long gatewaySampleNanos;
 
         Partition(long nowNanos) {
+            imports = new ImportPacer(nowNanos);
             requests = createQueue("requests", MIN_PARTITION_LIMIT, nowNanos);
             writes = createQueue("writes", MIN_PARTITION_WRITE_LIMIT, nowNanos);
             gatewaySampleNanos = nowNanos - SHARED_PERIOD_NANOS;
@@ -176,7 +177,13 @@ public final class AdmissionControl {
                 addFlowQueue(flow, nowNanos);
             }
             ticket = new Ticket(flow, cost, sequenceNumber++, nowNanos, listQueues(flow));
-            advanceTicket(ticket, nowNanos);
+            long delayNanos =
+                    kind == RequestKind.BATCH && cost > 1 ? flow.partition.imports.reserveStart(cost, nowNanos) : 0;
+            if (delayNanos > 0) {
+                delayTicket(ticket, delayNanos);
+            } else {
+                advanceTicket(ticket, nowNanos);
+            }
             decided = takeDecidedTickets();
         }
         completeTickets(decided);
@@ -194,6 +201,7 @@ public final class AdmissionControl {
             if (externalNanos != UNKNOWN) {
                 long latencyNanos = Math.max(0, nowNanos - ticket.startNanos - externalNanos) + threadDelayNanos;
                 recordSample(ticket, latencyNanos, search, nowNanos);
+                recordSearch(ticket, ticket.startNanos - ticket.arrivalNanos + latencyNanos, nowNanos);
             }
             for (AdmissionQueue queue : ticket.queues) {
                 queue.limit.recordEnd(nowNanos - ticket.startNanos);
@@ -208,6 +216,7 @@ public final class AdmissionControl {
     public void finishRefusedRequest(Ticket ticket) {
         synchronized (this) {
             ticket.served = false;
+            recordSearch(ticket, ImportPacer.MAX_SAMPLE_NANOS, clock.getMonotonicNanos());
             if (ticket.flow.queue != null) {
                 ticket.flow.queue.limit.recordRefusal();
                 updateLimit(ticket.flow.queue, ticket.kind.targetDelayNanos, clock.getMonotonicNanos());
@@ -301,7 +310,7 @@ public final class AdmissionControl {
 
     /** The requests that the flow has already hold slots of the new queue too. */
     private void addFlowQueue(Flow flow, long nowNanos) {
-        if (busyFlows.size() >= MAX_BUSY_FLOW_COUNT) {
+        if (busyFlows.size() >= (flow.key.kind().revokesAccess() ? MAX_REVOCATION_FLOW_COUNT : MAX_BUSY_FLOW_COUNT)) {
             Flow idle = busyFlows.values().stream()
                     .filter(other -> other.requestCount == 0)
                     .findFirst()
@@ -322,12 +331,15 @@ public final class AdmissionControl {
                 RefusalSource.WORKSPACE_QUEUE,
                 "the workspace sends more requests of this kind than the cluster can serve in time",
                 nowNanos);
+        if (!flow.key.kind().isRead()) {
+            // If every write is slow, the throughput at the first limit would make a burst look like a flood.
+            queue.limit.inheritBase(Objects.requireNonNull(flow.partition).writes.limit);
+        }
         for (int count = 1; count < flow.requestCount; count++) {
             queue.acquireSlot();
             queue.limit.recordStart(nowNanos);
         }
         flow.queue = queue;
-        flow.sharedSampleNanos = nowNanos;
         busyFlows.put(flow.key, flow);
     }
 
@@ -343,6 +355,30 @@ public final class AdmissionControl {
         return new AdmissionQueue[] {
             flow.queue == null ? partition.writes : flow.queue, partition.requests, gatewayQueue
         };
+    }
+
+    private void delayTicket(Ticket ticket, long delayNanos) {
+        ticket.admission = new CompletableFuture<>();
+        if (delayNanos > ImportPacer.MAX_DELAY_NANOS) {
+            refuseTicket(ticket, Objects.requireNonNull(ticket.flow.partition).writes);
+            return;
+        }
+        timer.schedule(Duration.ofNanos(delayNanos), () -> {
+            List<Ticket> decided;
+            synchronized (this) {
+                advanceTicket(ticket, clock.getMonotonicNanos());
+                decided = takeDecidedTickets();
+            }
+            completeTickets(decided);
+        });
+    }
+
+    /** A flood of searches must not slow down the imports of its neighbors. */
+    private static void recordSearch(Ticket ticket, long latencyNanos, long nowNanos) {
+        Flow flow = ticket.flow;
+        if (ticket.kind == RequestKind.READ && (flow.queue == null || !flow.queue.isFlooded())) {
+            Objects.requireNonNull(flow.partition).imports.recordSample(latencyNanos, nowNanos);
+        }
     }
 
     /** Takes the remaining slots of {@code ticket} and starts it, or leaves it in the first queue that has none free. */
@@ -383,6 +419,7 @@ public final class AdmissionControl {
     private void refuseTicket(Ticket ticket, AdmissionQueue queue) {
         ticket.refusal = queue.getRefusal();
         decidedTickets.add(ticket);
+        recordSearch(ticket, ImportPacer.MAX_SAMPLE_NANOS, clock.getMonotonicNanos());
         freeSlots(ticket);
         // The shared queues take turns at refusing, and none may mistake its turn off for the end of the overload.
         for (int index = ticket.slotCount + 1;
@@ -434,10 +471,7 @@ public final class AdmissionControl {
         advanceTicket(ticket, nowNanos);
     }
 
-    /**
-     * A few busy flows steer only their own limits, so their slow requests throttle no other workspace. An overload can make all flows
-     * busy, and none could lower the latency alone.
-     */
+    /** A busy flow steers only its own limit, so its slow requests throttle no other workspace. */
     private void recordSample(Ticket ticket, long latencyNanos, boolean search, long nowNanos) {
         Flow flow = ticket.flow;
         if (flow.queue != null) {
@@ -459,18 +493,14 @@ public final class AdmissionControl {
             } else {
                 updateLimit(flow.queue, factor * ticket.kind.targetDelayNanos, nowNanos);
             }
-            // A slow node alone takes many flows just above their first limit.
-            boolean heavy = flow.requestCount > 2 * ticket.kind.initialLimit
-                    || isShedding(nowNanos)
-                    || Double.isFinite(gatewayQueue.limit.getLimit());
-            if (!heavy
-                    || busyFlows.size() < MANY_BUSY_FLOW_COUNT
-                    || nowNanos - flow.sharedSampleNanos < BUSY_SAMPLE_NANOS) {
-                return;
-            }
-            flow.sharedSampleNanos = nowNanos;
+            return;
         }
-        if (ticket.cost > 1 || ticket.kind == RequestKind.BATCH) {
+        // A slow node alone takes many flows just above their first limit.
+        boolean slightlyBusy = flow.requestCount > ticket.kind.initialLimit
+                && flow.requestCount <= 2 * ticket.kind.initialLimit
+                && !isShedding(nowNanos)
+                && Double.isInfinite(gatewayQueue.limit.getLimit());
+        if (slightlyBusy || ticket.cost > 1 || ticket.kind == RequestKind.BATCH) {
             return;
         }
         Partition partition = Objects.requireNonNull(flow.partition);

@@ -93,7 +93,7 @@ final class AdmissionQueue {
     void startFlood(long nowNanos) {
         flooded = true;
         floodStartPeakPerSecond = peakPerSecond;
-        limit.setMinLimit(1);
+        limit.setFlooded(true, 1);
         limit.dropToMinimum(nowNanos);
     }
 
@@ -105,7 +105,7 @@ final class AdmissionQueue {
         growingWindowCount = 0;
         peakPerSecond = Math.min(peakPerSecond, floodStartPeakPerSecond);
         capacityPerSecond = peakPerSecond;
-        limit.setMinLimit(kind.getMinLimit());
+        limit.setFlooded(false, kind.getMinLimit());
         limit.restart(Math.max(kind.initialLimit, limit.getLimit()), nowNanos);
     }
 

@@ -49,12 +49,16 @@ final class DelayLimit {
     private static final long OVERLOADED_FUTILE_NANOS = 2_000_000_000;
     private static final long EPOCH_MILLIS = 12_000;
 
+    /** For this long after a test has raised the base, a high latency that is late again shows saturation. */
+    private static final long BASE_TRIAL_NANOS = 20_000_000_000L;
+
     /** A latency below the maximum is steady if it has not risen by the factor in the time. */
     private static final long MAX_STEADY_LATENCY_NANOS = 500_000_000;
 
     private static final double RISING_FACTOR = 1.75;
     private static final long STEADY_NANOS = 1_500_000_000;
 
+    private static final double ORDINARY_ROUND_NANOS = 40e6;
     private static final int MAX_UNLOADED_COUNT = 4;
     private static final long MIN_STALL_NANOS = 500_000_000;
 
@@ -90,6 +94,8 @@ final class DelayLimit {
     private double dropLatencyNanos;
 
     private boolean dropFutile;
+    private boolean flooded;
+    private long baseTrialEndNanos;
     private long overloadEndNanos;
     private long congestionEndNanos;
     private long saturationEndNanos;
@@ -116,6 +122,7 @@ final class DelayLimit {
         progressNanos = nowNanos;
         lastLateNanos = nowNanos;
         overloadEndNanos = nowNanos;
+        baseTrialEndNanos = nowNanos;
         congestionEndNanos = nowNanos;
         saturationEndNanos = nowNanos;
     }
@@ -144,7 +151,8 @@ final class DelayLimit {
         return deferring;
     }
 
-    void setMinLimit(double newMinLimit) {
+    void setFlooded(boolean newFlooded, double newMinLimit) {
+        flooded = newFlooded;
         minLimit = newMinLimit;
     }
 
@@ -174,6 +182,13 @@ final class DelayLimit {
 
     void copyBase(DelayLimit source) {
         baseNanos = source.baseNanos;
+    }
+
+    /** Starts from the base latency of {@code source}, with a limit that gives the throughput of an ordinary round. */
+    void inheritBase(DelayLimit source) {
+        baseNanos = Math.min(source.baseNanos, MAX_STEADY_LATENCY_NANOS);
+        unloadedNanos = baseNanos;
+        limit *= Math.max(1, baseNanos / ORDINARY_ROUND_NANOS);
     }
 
     private void resetBase() {
@@ -350,12 +365,20 @@ final class DelayLimit {
                         Math.clamp((double) busyNanos / (double) (nowNanos - periodStartNanos), minLimit, usedLimit);
             }
         }
+        // Gateways that take turns at raising their bases would otherwise drive the latency to many seconds.
+        boolean misled = nowNanos - baseTrialEndNanos < 0 && medianNanos > MAX_STEADY_LATENCY_NANOS;
+        if (misled) {
+            markSaturated(nowNanos);
+        }
         if (reference == null) {
             double latencyNanos = latePeriodCount > 1 ? Math.min(previousMedianNanos, medianNanos) : medianNanos;
             reference = new Reference(usedLimit, latencyNanos, nowNanos);
-        } else if (usedLimit <= Math.max(minLimit, overloaded ? 0 : reference.limit() / 2)) {
+        } else if (usedLimit <= Math.max(minLimit, overloaded || misled ? 0 : reference.limit() / 2)) {
             if (nowNanos - reference.timeNanos() >= (overloaded ? OVERLOADED_FUTILE_NANOS : FUTILE_NANOS)) {
-                restart(overloaded ? limit : Math.max(2 * MIN_FINE_LIMIT, reference.limit()), nowNanos);
+                // A flow that stayed at its lowest limit would remain overloaded after its load has fallen.
+                boolean yields = overloaded && (unlimitedAtRest || flooded);
+                restart(yields ? limit : Math.max(2 * MIN_FINE_LIMIT, reference.limit()), nowNanos);
+                baseTrialEndNanos = nowNanos + BASE_TRIAL_NANOS;
             }
             return;
         }

@@ -24,14 +24,17 @@
  * </pre>
  *
  * <p>A flow is busy once its unanswered requests exceed that first limit. It passes its own queue instead of that of the partition's writes, and its
- * latency steers no shared limit, except for four samples a second once 16 flows are busy and it is far above that limit or the
- * gateway is overloaded. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
+ * latency steers no shared limit. Only eight flows get such a queue, apart from revocations, because an overload can make all flows busy. One of
+ * writes starts from the base latency of its partition. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *
  * <p>Deletes and restrictions pass only the queue of their own flow, which never refuses them. It has a target of 200 ms and a lowest
  * limit of 16, and no overload of others lowers its base latency. The shared queues start the request
  * whose flow has the least unanswered work first, so workspaces get equal time in the slots, and a slow request costs more than a fast
  * one.
+ *
+ * <p>A batch is acknowledged before the stores do its work. So {@link ImportPacer} first delays each one of 32 KiB or more, for up to 10 s,
+ * while the searches of its partition take over 60 ms on average and over 1.5 times their latency without an import.
  *
  * <h2>Refusals</h2>
  *

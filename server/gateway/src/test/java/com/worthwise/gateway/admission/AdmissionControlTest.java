@@ -162,34 +162,35 @@ class AdmissionControlTest {
         assertThat(computePercentile(deletes, 99)).isLessThan(2000);
     }
 
-    @Test
-    void overloadFromSixtyWorkspacesKeepsSearchesFast() {
-        overloadWorkspaces(60);
-        assertCapacityAndLatency();
+    @ParameterizedTest
+    @ValueSource(ints = {24, 60})
+    void overloadThatMakesEveryWorkspaceBusyKeepsSearchesFast(int workspaceCount) {
+        assertThat(overloadWorkspaces(workspaceCount)).isLessThan(200);
     }
 
     @Test
-    @ExpectedToFail(value = "the busy flows steer the shared limits too late", withExceptions = KnownFailure.class)
-    void overloadThatMakesEveryWorkspaceBusyKeepsSearchesFast() {
-        overloadWorkspaces(24);
-        KnownFailure.runAssertion(this::assertCapacityAndLatency);
+    @ExpectedToFail(value = "the gateways' limits of one flow do not converge", withExceptions = KnownFailure.class)
+    void overloadFromSixWorkspacesKeepsSearchesFast() {
+        long searchMillis = overloadWorkspaces(6);
+
+        assertThat(searchMillis).isLessThan(5000);
+        KnownFailure.runAssertion(() -> assertThat(searchMillis).isLessThan(200));
     }
 
-    private void overloadWorkspaces(int workspaceCount) {
+    /** Asserts that the capacity is served, and returns the p99 of the searches. */
+    private long overloadWorkspaces(int workspaceCount) {
         startLoad(3 * CAPACITY, 40, _ -> {
             int workspace = random.nextInt(workspaceCount);
             return createRequest("workspace-" + workspace, workspace % PARTITION_COUNT);
         });
         simulation.runFor(Duration.ofSeconds(45));
-    }
 
-    private void assertCapacityAndLatency() {
         assertThat(countServed(select(15, 40, _ -> true)) / 25).isGreaterThan(CAPACITY * 9 / 10);
-        assertThat(computePercentile(select(15, 40, RequestKind.READ), 99)).isLessThan(200);
+        return computePercentile(select(15, 40, RequestKind.READ), 99);
     }
 
     @ParameterizedTest
-    @CsvSource({"150, 2000", "300, 6000", "500, 8000"})
+    @CsvSource({"150, 2000", "300, 5000", "500, 8000"})
     void burstOfRestrictionsThatTheClusterCanServeDoesNotQueue(int extraMillis, int maxMillis) {
         startLoad(CAPACITY / 10, 40, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
@@ -201,6 +202,23 @@ class AdmissionControlTest {
         List<Outcome> restrictions = select(10, 40, RequestKind.RESTRICTION);
         assertThat(restrictions).hasSizeGreaterThan(59_000).allMatch(Outcome::served);
         assertThat(computePercentile(restrictions, 99)).isLessThan(maxMillis);
+    }
+
+    @Test
+    @ExpectedToFail(value = "restrictions above the capacity wait in order", withExceptions = KnownFailure.class)
+    void floodOfRestrictionsAboveTheCapacityDoesNotWait() {
+        startLoad(CAPACITY / 10, 30, this::createRequest);
+        simulation.runFor(Duration.ofSeconds(10));
+        // Long lists of readers make each restriction as costly as a put.
+        startLoad(3000, 20, _ -> new Request("flood", 0, RequestKind.RESTRICTION, WRITE_WORK_NANOS));
+        simulation.runFor(Duration.ofSeconds(120));
+
+        List<Outcome> restrictions = select(10, 30, RequestKind.RESTRICTION);
+        assertThat(restrictions).hasSizeGreaterThan(59_000);
+        assertThat(outcomes).allMatch(Outcome::served);
+        assertThat(computePercentile(select(10, 30, RequestKind.DELETE), 99)).isLessThan(1000);
+        KnownFailure.runAssertion(
+                () -> assertThat(computePercentile(restrictions, 99)).isLessThan(5000));
     }
 
     @Test
@@ -234,35 +252,75 @@ class AdmissionControlTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a batch is acknowledged before the stores do its work",
-            withExceptions = KnownFailure.class)
     void importIsSlowedDownBeforeTheSearchesOfItsWorkspaceAreRefused() {
         startLoad(50, 30, _ -> new Request("large", 0, RequestKind.BATCH, 10 * MILLI));
         startLoad(250, 30, _ -> new Request("large", 0, RequestKind.READ, 3 * MILLI));
         simulation.runFor(Duration.ofSeconds(40));
 
         List<Outcome> searches = select(15, 30, RequestKind.READ);
-        KnownFailure.runAssertion(() -> assertThat(countServed(searches)).isEqualTo(searches.size()));
+        assertThat(countServed(searches)).isEqualTo(searches.size());
+    }
+
+    @Test
+    void importThatWaitsForItsResponsesGetsTheCapacityThatSearchesLeave() {
+        startLoad(250, 90, _ -> new Request("large", 0, RequestKind.READ, 2 * MILLI));
+        simulation.runFor(Duration.ofSeconds(10));
+        for (int connection = 0; connection < 8; connection++) {
+            sendBatches(connection, 20 * MILLI, 90);
+        }
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(select(0, 90, RequestKind.BATCH)).allMatch(Outcome::served);
+        assertThat(select(20, 90, RequestKind.READ)).allMatch(Outcome::served);
+        assertThat(computePercentile(select(20, 90, RequestKind.READ), 99)).isLessThan(200);
+        // The searches and the pauses leave time for 21 batches a second.
+        assertThat(select(30, 90, RequestKind.BATCH)).hasSizeGreaterThan(60 * 12);
+    }
+
+    @Test
+    void importKeepsAQuarterOfItsRateIfSearchesAreSlowForAnotherReason() {
+        startLoad(250, 120, _ -> new Request("large", 0, RequestKind.READ, MILLI));
+        for (int connection = 0; connection < 8; connection++) {
+            sendBatches(connection, MILLI / 10, 120);
+        }
+        for (int second = 0; second < 120; second += 2) {
+            extraLatencyNanos = 60 * MILLI + drawNanos(40 * MILLI);
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(outcomes).allMatch(Outcome::served);
+        // Without a delay, the eight connections would send 60 batches a second.
+        assertThat(select(30, 120, RequestKind.BATCH)).hasSizeGreaterThan(90 * 15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200})
+    void searchesOfALargeWorkspaceRecoverFromAShortOverload(int extraMillis) {
+        extraLatencyNanos = extraMillis * MILLI;
+        startLoad(250, 90, _ -> new Request("large", 0, RequestKind.READ, 2 * MILLI));
+        simulation.runFor(Duration.ofSeconds(10));
+        startLoad(600, 10, _ -> new Request("large", 0, RequestKind.READ, 2 * MILLI));
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(computePercentile(select(30, 90, RequestKind.READ), 99)).isLessThan(200 + extraMillis);
+        assertThat(countServed(select(30, 90, RequestKind.READ)))
+                .isEqualTo(select(30, 90, RequestKind.READ).size());
     }
 
     @Test
     void burstOfPutsOnSlowDisksDoesNotStayThrottled() {
         sendBurstOnSlowDisks(RequestKind.PUT);
 
-        List<Outcome> puts = select(20, 60, request -> request.workspaceId().equals("large"));
+        List<Outcome> puts = select(10, 60, request -> request.workspaceId().equals("large"));
         assertThat(countServed(puts)).isEqualTo(puts.size()).isGreaterThan(60_000);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the burst counts as a flood until its lowest limit has been tested",
-            withExceptions = KnownFailure.class)
     void burstOfRestrictionsOnSlowDisksDoesNotWait() {
         sendBurstOnSlowDisks(RequestKind.RESTRICTION);
 
-        KnownFailure.runAssertion(() -> assertThat(computePercentile(select(10, 20, RequestKind.RESTRICTION), 99))
-                .isLessThan(2000));
+        assertThat(computePercentile(select(10, 20, RequestKind.RESTRICTION), 99))
+                .isLessThan(2000);
     }
 
     @Test
@@ -347,14 +405,31 @@ class AdmissionControlTest {
         simulation.schedule(Duration.ofMillis(250), this::exchangeHeartbeats);
     }
 
-    private void sendRequest(int gatewayIndex, Request request) {
+    /** Sends batches to the gateways in turn, each after the previous one's response. The log holds them beyond 750 ms of backlog. */
+    private void sendBatches(int index, long workNanos, int endSecond) {
+        if (simulation.getNowNanos() < endSecond * 1000L * MILLI) {
+            sendRequest(index % NODE_COUNT, new Request("large", 0, RequestKind.BATCH, workNanos))
+                    .thenRun(() -> simulation.schedule(
+                            Duration.ofNanos(Math.max(0, busyUntilNanos[0] - simulation.getNowNanos() - 750 * MILLI)),
+                            () -> sendBatches(index + 1, workNanos, endSecond)));
+        }
+    }
+
+    /** The future completes with the response. */
+    private CompletableFuture<?> sendRequest(int gatewayIndex, Request request) {
+        CompletableFuture<Request> response = new CompletableFuture<>();
         AdmissionControl gateway = gateways.get(gatewayIndex);
         long arrivalNanos = simulation.getNowNanos();
-        Ticket ticket = gateway.admitRequest(request.workspaceId(), request.kind(), request.partition(), 0);
+        Ticket ticket = gateway.admitRequest(
+                request.workspaceId(),
+                request.kind(),
+                request.partition(),
+                request.kind() == RequestKind.BATCH ? 1 << 20 : 0);
         CompletableFuture<?> admission = ticket.getAdmission();
         (admission == null ? CompletableFuture.completedFuture(request) : admission).whenComplete((_, refusal) -> {
             if (refusal != null) {
                 recordOutcome(request, gatewayIndex, arrivalNanos, false);
+                response.complete(request);
                 return;
             }
             long nowNanos = simulation.getNowNanos();
@@ -368,8 +443,10 @@ class AdmissionControlTest {
             simulation.schedule(Duration.ofNanos(workNanos + idleNanos), () -> {
                 recordOutcome(request, gatewayIndex, arrivalNanos, true);
                 gateway.finishRequest(ticket, 0, isSearch(request));
+                response.complete(request);
             });
         });
+        return response;
     }
 
     private void recordOutcome(Request request, int gateway, long arrivalNanos, boolean served) {
