@@ -97,4 +97,11 @@ Three figures in a cell are the median machine, the one at 90% and the last. The
 - At 252 million, leaders were elected within a second, and every replica was replaced after 149 s. The writes degraded 10 s after the loss, when the remaining node of a shard of the largest workspace was found slow.
 - `verify` has a long tail: a third of its time at a billion went to the last ten key ranges.
 
-The full count would need about 165 such machines and 700 core-hours. It was left until the largest workspace passes at a billion.
+## The full count
+
+`06d521a6` began to load 2.5 billion chunks on 165 machines of 3 cores, from 12 generators with `--load-concurrency 40`. **We stopped it after nine minutes, at about 8%.**
+
+- The largest workspace set the pace. Its log leader and its embedding owner shared one saturated machine, which took 10,000 to 15,000 chunks a second. Every loader soon waited for one of its batches, while most machines were 60 to 90% idle.
+  At that rate its 60 million chunks need over an hour of all machines, and the budget would not have covered the rest of the run.
+- [Its follower fell behind during the first split](bugs/follower-falls-behind-during-a-split.md). We took that for a split that never ends, which later runs refuted. The rate after the split is unknown.
+- [Three generators gave up](bugs/bench-needs-a-quick-status.md) at their start.

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
  */
 final class ClusterMetrics implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    /** A run cannot begin without the list of nodes, for which a large cold cluster can take seconds. */
+    private static final Duration DISCOVERY_TIMEOUT = Duration.ofMinutes(1);
+
     private static final int ROLE_COUNT = ClusterSpec.parseRoles("all").size();
     private static final String ALL_ROLES = "all";
     private static final Pattern SOURCE_LABELS = Pattern.compile("activity=\"(.*?)\",source=\"(.*?)\"");
@@ -127,7 +130,8 @@ final class ClusterMetrics implements AutoCloseable {
 
     /** If the cluster's status is unavailable, the nodes that are already known are still read. */
     private void discoverNodes() {
-        HttpResponse response = gateways.sendRequest("GET", "/v1/admin/cluster", new byte[0], TIMEOUT)
+        Duration timeout = nodesByAddress.isEmpty() ? DISCOVERY_TIMEOUT : TIMEOUT;
+        HttpResponse response = gateways.sendRequest("GET", "/v1/admin/cluster", new byte[0], timeout)
                 .exceptionally(failure -> HttpResponse.ofText(503, failure.toString()))
                 .join();
         if (response.status() != 200 && nodesByAddress.isEmpty()) {
