@@ -488,3 +488,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. Second reader: pending |
 | `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. Second reader: pending |
 | `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. Second reader: pending |
+| `BackupOwnershipSimulationTest.flushHasTheVectorsOfAVersion*` | The bucket lacks its data objects during the forced recovery | The recovery would otherwise [take the later version from the backup](bugs/recovery-ignores-newer-backup.md), and bring no version back. The assertions are unchanged. Second reader: pending |
+| `BackupCluster.electControllerLeader`, a helper of three tests | It writes its entry at the leader instead of through a gateway | The gateway waited for the isolated voters until they were fenced, so some nodes could never be elected. The assertions are unchanged. Second reader: pending |

@@ -8,6 +8,6 @@
 
 **Fix:** The source reads the index only up to its applied version. The receiver also bounds its cursor and its planned ranges by that version, which protects it from a source of the earlier release. The replicated command is unchanged.
 
-**Test:** `CopyDuringRestoreTest`, of whose 30 seeds 6 failed.
+**Test:** `CopyDuringRestoreTest`, of whose 30 seeds 6 failed. Without the fix, `RestoreFaultsSimulationTest.restoresAFullCopyWhile*` fails at five of its first six seeds, among them both that CI runs.
 
 **Cost:** None.

@@ -1,6 +1,7 @@
 package com.worthwise.backup;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.job.BackupModels;
@@ -21,6 +22,7 @@ import com.worthwise.protocol.message.NodeProblem;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.routing.ControllerLink;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.routing.node.RoleService;
 import com.worthwise.runtime.EventLoop;
@@ -104,6 +106,10 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         // A recovery can begin before the other roles have started.
         SurvivorComparison comparison = new SurvivorComparison(context, url.get(), getTasks());
         registerHandler(BackupMethods.COMPARE_SURVIVOR, comparison::compareSurvivor);
+        registerHandler(
+                BackupMethods.ANNOUNCE_REPLACEMENT,
+                partitionId ->
+                        monitor.announceReplacement(partitionId.getValue()).thenApply(_ -> Empty.getDefaultInstance()));
         return monitor.fetchMembership();
     }
 
@@ -156,6 +162,11 @@ public final class BackupService implements RoleService, ControllerLink.Particip
     public Optional<NodeProblem> findProblem() {
         BackupOperations current = operations;
         return BackupProblems.findProblem(current == null ? null : createReport(current), context.getSettings());
+    }
+
+    @Override
+    public List<ErasureTarget> listErasureTargets() {
+        return jobs.listErasureTargets();
     }
 
     @Override

@@ -55,6 +55,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The log role of a node: it hosts partition replicas and serves {@link LogMethods}. Thread-safe. */
@@ -64,6 +65,7 @@ public final class LogService implements RoleService {
     private final RaftHost raftHost;
     private final LeaderDelays leaderDelays;
     private final LogContext context;
+    private final ReplacementGuard replacementGuard;
     private volatile @Nullable LocalReplicas<PartitionReplica> replicas;
     private volatile @Nullable ReplicaReconciler reconciler;
 
@@ -72,6 +74,7 @@ public final class LogService implements RoleService {
         this.raftHost = raftHost;
         leaderDelays = new LeaderDelays(nodeContext.environment(), raftHost);
         environment = nodeContext.environment();
+        replacementGuard = new ReplacementGuard(nodeContext);
         context = new LogContext(environment, nodeContext.meter(), nodeContext.backupJournals());
     }
 
@@ -139,6 +142,7 @@ public final class LogService implements RoleService {
         reconciler = new ReplicaReconciler(nodeContext, raftHost, getReplicas());
         nodeContext.controllerLink().addParticipant(reconciler);
         nodeContext.controllerLink().addParticipant(leaderDelays);
+        nodeContext.controllerLink().addParticipant(replacementGuard);
         nodeContext.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void handleHeartbeatResponse(HeartbeatResponse response) {
@@ -184,8 +188,9 @@ public final class LogService implements RoleService {
     private void registerHandlers() {
         register(LogMethods.PING, CompletableFuture::completedFuture);
         register(LogMethods.GET_LOG_HEALTH, _ -> CompletableFuture.completedFuture(raftHost.getLogHealth()));
-        register(
+        registerForClients(
                 LogMethods.WRITE,
+                request -> request.getPartitionId(),
                 request -> getReplica(request.getPartitionId()).getBackup().submitUnfencedWrite(request));
         register(
                 LogMethods.FIND_BASES,
@@ -198,21 +203,26 @@ public final class LogService implements RoleService {
         register(
                 BackupMethods.APPLY_RESTORE_STEP,
                 step -> getReplica(step.getPartitionId()).getBackup().applyStep(step));
-        register(
+        registerForClients(
                 LogMethods.CHECK_VERSIONS,
+                request -> request.getPartitionId(),
                 request -> leaderDelays.trackVersionCheck(
                         getReads(request.getPartitionId()).checkVersions(request)));
-        register(
+        registerForClients(
                 LogMethods.GET_DOCUMENT,
+                request -> request.getPartitionId(),
                 request -> getReads(request.getPartitionId()).getDocument(request));
-        register(
+        registerForClients(
                 LogMethods.LIST_DOCUMENTS,
+                request -> request.getPartitionId(),
                 request -> getReads(request.getPartitionId()).listDocuments(request));
-        register(
+        registerForClients(
                 LogMethods.LIST_RECORDS,
+                request -> request.getPartitionId(),
                 request -> getReads(request.getPartitionId()).listRecords(request));
-        register(
+        registerForClients(
                 LogMethods.LIST_WORKSPACES,
+                request -> request.getPartitionId(),
                 request -> getReads(request.getPartitionId()).listWorkspaces(request));
         register(
                 TenantMethods.LIST_LARGEST_WORKSPACES,
@@ -302,6 +312,18 @@ public final class LogService implements RoleService {
             }
             response.whenComplete((_, failure) -> recordFailure(failure));
             return response;
+        });
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void registerForClients(
+            RpcMethod<Q, R> method, ToLongFunction<Q> partitionIdGetter, RpcHandler<Q, R> handler) {
+        register(method, request -> {
+            long partitionId = partitionIdGetter.applyAsLong(request);
+            return replacementGuard.isConfirmed(partitionId)
+                    ? handler.handleRequest(request)
+                    : replacementGuard
+                            .confirmPartition(getReplica(partitionId).getPartition())
+                            .thenCompose(_ -> handler.handleRequest(request));
         });
     }
 

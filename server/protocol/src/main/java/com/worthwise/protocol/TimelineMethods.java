@@ -3,6 +3,7 @@ package com.worthwise.protocol;
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.message.AdoptNodeRequest;
 import com.worthwise.protocol.message.JoinTimelineRequest;
+import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.TimelineStatus;
@@ -17,6 +18,10 @@ public final class TimelineMethods {
     /** Any node on any timeline. Only an operator's command sends it. The change is durable on return. */
     public static final RpcMethod<JoinTimelineRequest, Empty> JOIN_TIMELINE =
             new RpcMethod<>(342, "join_timeline", JoinTimelineRequest.parser(), Empty.parser());
+
+    /** Any node on any timeline, from cluster version 5. It has only the timeline, and the recovered partitions to which it routes. */
+    public static final RpcMethod<Empty, PeerAddresses> LIST_RECOVERIES =
+            new RpcMethod<>(343, "list_recoveries", Empty.parser(), PeerAddresses.parser());
 
     /** Any log node. It starts a child of its timeline, moves the running nodes to it, and returns it. */
     public static final RpcMethod<StartTimelineRequest, Timeline> START_TIMELINE =

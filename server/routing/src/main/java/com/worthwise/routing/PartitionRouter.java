@@ -19,6 +19,7 @@ import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +140,28 @@ public final class PartitionRouter implements ControllerLink.Participant {
                         .setRange(route.range)
                         .build())
                 .toList();
+    }
+
+    /** Returns those of {@link #listRecoveredPartitions} that own their start key, with their members. */
+    public synchronized List<PartitionLocation> listRecoveredOwners() {
+        List<PartitionLocation> owners = new ArrayList<>();
+        for (PartitionLocation location : listRecoveredPartitions()) {
+            PartitionRoute owner = findRoute(location.getRange().getStartKey());
+            if (owner != null && owner.getPartitionId() == location.getPartitionId()) {
+                owners.add(location.toBuilder()
+                        .addAllMemberAddresses(owner.getClient().getMemberAddresses())
+                        .build());
+            }
+        }
+        return owners;
+    }
+
+    /** Returns true if the start key of {@code partition} belongs to another one, whose epoch counts more forced recoveries. */
+    public synchronized boolean isReplaced(PartitionDescriptor partition) {
+        PartitionRoute owner = findRoute(partition.getRange().getStartKey());
+        return owner != null
+                && owner.getPartitionId() != partition.getPartitionId()
+                && PartitionEpochs.hasLaterRecovery(owner.rangeEpoch, partition.getEpoch());
     }
 
     /** Returns the route of {@code key}, or fails with UNAVAILABLE if neither the cache nor the controller has one. */

@@ -15,8 +15,6 @@ import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.check.Violations;
 import com.worthwise.testkit.fault.ClusterOperator;
-import com.worthwise.testkit.fault.FaultKind;
-import com.worthwise.testkit.fault.RandomFaults;
 import com.worthwise.testkit.history.CheckedTraffic;
 import com.worthwise.testkit.scenario.CheckedLoad;
 import java.io.IOException;
@@ -91,14 +89,7 @@ class OldestClusterVersionSimulationTest {
         load.getWorkspaces().forEach(workspace -> load.addPages(workspace, 20));
 
         load.startTraffic();
-        new RandomFaults(
-                        cluster,
-                        random.split(),
-                        List.of(FaultKind.values()),
-                        WORKSPACE_IDS,
-                        Duration.ofSeconds(8),
-                        System.out::println)
-                .injectFaults(Duration.ofSeconds(90));
+        cluster.injectEveryFault(random.split(), WORKSPACE_IDS, Duration.ofSeconds(8), Duration.ofSeconds(90));
         operator.waitUntilStable();
         load.stopTraffic();
         load.auditWorkspaces();

@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.ObjectChain;
 import com.worthwise.protocol.message.Role;
+import com.worthwise.routing.erasure.ErasureTarget;
 import com.worthwise.runtime.Throttle;
 import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class JobRunner {
     /** The finished bases of the last requested sequence, by the key of their job. No manifest can be written before all have ended. */
     private final Map<BackupJob, ObjectChain> basesByKey = new HashMap<>();
 
+    private final List<ErasureTarget> openReplays = new CopyOnWriteArrayList<>();
     private final Permits incrementPermits = new Permits(4);
     private final Permits basePermits = new Permits(2);
     private final Permits readPermits = new Permits(4);
@@ -74,6 +77,11 @@ public final class JobRunner {
         this.context = context;
         this.replicasByRole = replicasByRole;
         baseThrottle = new Throttle(context.getClock(), context.getSettings().baseBytesPerSecond());
+    }
+
+    /** Thread-safe. */
+    public List<ErasureTarget> listErasureTargets() {
+        return List.copyOf(openReplays);
     }
 
     public Permits getReadPermits() {
@@ -171,7 +179,7 @@ public final class JobRunner {
                 ReadJobs.findDeletions(bucket, request.getFindDeletions()).thenAccept(status::addAllWorkspaceKeys);
             case REPLAY_WORKSPACE ->
                 new WorkspaceReplay(context.getNode(), bucket, request.getReplayWorkspace(), progress)
-                        .replayWorkspace()
+                        .replayWorkspace(openReplays)
                         .thenAccept(status::mergeFrom);
             case KIND_NOT_SET -> throw Tasks.createRejection("the job has no kind");
         };

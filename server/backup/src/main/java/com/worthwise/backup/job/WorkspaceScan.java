@@ -1,6 +1,7 @@
 package com.worthwise.backup.job;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.backup.task.Tasks;
 import com.worthwise.log.copy.BackupDocuments;
 import com.worthwise.log.message.CopyBatch;
 import com.worthwise.log.message.WorkspaceRow;
@@ -89,13 +90,14 @@ final class WorkspaceScan implements AutoCloseable {
         closed = true;
         if (database != null) {
             database.close();
+            database = null;
             disk.deletePath(path);
         }
     }
 
     private Database openDatabase() {
         if (closed) {
-            throw new IllegalStateException("the scan of path=" + path + " is closed");
+            throw Tasks.createRejection("the restore was cancelled, and its scan at path=" + path + " is deleted");
         }
         if (database == null) {
             database = disk.openDatabase(path, List.of(DOCUMENTS));

@@ -166,23 +166,30 @@ public final class BackupOperations {
                         ? CompletableFuture.completedFuture(current)
                         : describeOutcome(
                                         status,
-                                        restore.runRestore(this::openBucket, () -> stopRestore(record.getRequest())))
+                                        restore.runRestore(
+                                                this::openBucket, () -> findCancelledRestore(record.getRequest())))
                                 .thenCompose(restore::saveStatus)));
         return operation;
     }
 
-    /** Completes with true once the controller has stored that the restore of {@code cancellation} has ended before its fence. */
-    private CompletableFuture<Boolean> stopRestore(BackupOperationRequest.Restore cancellation) {
+    private Optional<StoredRestore.CancelledRestore> findCancelledRestore(BackupOperationRequest.Restore cancellation) {
         for (Map.Entry<BackupOperationRequest, RunningOperation> entry : runningByRequest.entrySet()) {
             BackupOperationRequest key = entry.getKey();
             StoredRestore restore = entry.getValue().restore();
             if (restore != null
                     && !key.getRestore().getCancel()
                     && key.getRestore().getTargetWorkspaceKey().equals(cancellation.getTargetWorkspaceKey())) {
-                return restore.stopBeforeFence();
+                RunningOperation operation = entry.getValue();
+                // It can still be removing its vectors, and a repeated command must not join it.
+                return Optional.of(new StoredRestore.CancelledRestore(
+                        restore,
+                        () -> restore.stopRestore().thenAccept(status -> {
+                            runningByRequest.remove(key, operation);
+                            statusesById.put(status.getOperationId(), status.toBuilder());
+                        })));
             }
         }
-        return CompletableFuture.completedFuture(false);
+        return Optional.empty();
     }
 
     private static CompletableFuture<OperationStatus> describeOutcome(
@@ -205,7 +212,7 @@ public final class BackupOperations {
         statusesById.put(operationId, operation.status());
         runningByRequest.put(key, operation);
         outcome.whenComplete((status, failure) -> {
-            runningByRequest.remove(key);
+            runningByRequest.remove(key, operation);
             if (failure != null) {
                 statusesById.remove(operationId);
                 return;

@@ -7,8 +7,10 @@ import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
 import com.worthwise.protocol.message.RestoreRecord;
+import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.rpc.RpcException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -28,8 +30,13 @@ final class StoredRestore {
     /** Completes once the controller has the checkpoint, or the restore has ended. */
     private final CompletableFuture<Boolean> checkpointStored = new CompletableFuture<>();
 
+    private final CompletableFuture<String> stepsOutcome = new CompletableFuture<>();
+
     private @Nullable WorkspaceRestore workspaceRestore;
     private boolean stopped;
+
+    /** A running restore as its cancellation sees it. {@code stopper} runs {@link #stopRestore}. */
+    record CancelledRestore(StoredRestore restore, Supplier<CompletableFuture<?>> stopper) {}
 
     /** {@code resumed} is true if an earlier leader has started the restore. */
     StoredRestore(RestoreCluster cluster, RestoreRecord record, boolean resumed) {
@@ -52,39 +59,43 @@ final class StoredRestore {
                 : CompletableFuture.completedFuture(true);
     }
 
-    /**
-     * Stops the restore of a workspace, and completes with true, unless it can have changed the workspace. The result is then
-     * false, once a cancellation can find its fence.
-     */
-    CompletableFuture<Boolean> stopBeforeFence() {
+    /** Completes with false if the restore of a workspace has not changed that, and otherwise with true once a cancellation can find its fence. */
+    CompletableFuture<Boolean> waitForFence() {
         if (record.getCheckpoint() != 0) {
-            return CompletableFuture.completedFuture(false);
+            return CompletableFuture.completedFuture(true);
         }
-        if (workspaceRestore != null && workspaceRestore.hasRequestedFence()) {
-            return checkpointStored.thenApply(_ -> false);
-        }
+        return workspaceRestore != null && workspaceRestore.hasRequestedFence()
+                ? checkpointStored.thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false);
+    }
+
+    /** Stops the steps at once, and returns the stored status, after which no leader resumes the restore. */
+    CompletableFuture<OperationStatus> stopRestore() {
         stopped = true;
         steps.cancel();
-        // The next leader must not resume it.
+        // A step that waits for the bucket would delay the removal of the loaded vectors.
+        stepsOutcome.completeExceptionally(Tasks.createRejection(CANCELLED_DETAIL));
         return saveStatus(cluster.status()
-                        .clone()
-                        .setState(OperationStatus.State.FAILED)
-                        .setDetail(CANCELLED_DETAIL)
-                        .build())
-                .thenApply(_ -> true);
+                .clone()
+                .setState(OperationStatus.State.FAILED)
+                .setDetail(CANCELLED_DETAIL)
+                .build());
     }
 
     /**
      * Returns the operation's last detail.
      *
      * @param bucketOpener takes the URL of the request
-     * @param restoreStopper for a cancellation: {@link #stopBeforeFence} of the restore that it cancels
+     * @param cancelledSource for a cancellation: finds the running restore of its workspace
      */
     CompletableFuture<String> runRestore(
-            BiFunction<String, Tasks, Bucket> bucketOpener, Supplier<CompletableFuture<Boolean>> restoreStopper) {
+            BiFunction<String, Tasks, Bucket> bucketOpener, Supplier<Optional<CancelledRestore>> cancelledSource) {
         Tasks tasks = cluster.tasks();
-        CompletableFuture<String> outcome = steps.<String>runStep(() -> startRestore(
-                        new RestoreCluster(cluster.context(), steps, cluster.status()), bucketOpener, restoreStopper))
+        Futures.forwardOutcome(
+                steps.<String>runStep(() -> startRestore(
+                        new RestoreCluster(cluster.context(), steps, cluster.status()), bucketOpener, cancelledSource)),
+                stepsOutcome);
+        CompletableFuture<String> outcome = stepsOutcome
                 .whenComplete((_, _) -> checkpointStored.complete(true))
                 .exceptionallyCompose(
                         failure -> unloadWorkspaceVectors(bucketOpener).handle((_, _) -> {
@@ -116,16 +127,13 @@ final class StoredRestore {
     private CompletableFuture<String> startRestore(
             RestoreCluster scoped,
             BiFunction<String, Tasks, Bucket> bucketOpener,
-            Supplier<CompletableFuture<Boolean>> restoreStopper) {
+            Supplier<Optional<CancelledRestore>> cancelledSource) {
         if (record.hasLostPartition()) {
             return new PartitionRefill(scoped, record.getLostPartition()).fillPartition();
         }
         BackupOperationRequest.Restore request = record.getRequest();
         if (request.getCancel()) {
-            return restoreStopper
-                    .get()
-                    .thenCompose(hasStopped ->
-                            WorkspaceRestore.cancelRestore(scoped, request.getTargetWorkspaceKey(), hasStopped));
+            return WorkspaceRestore.cancelRestore(scoped, request.getTargetWorkspaceKey(), cancelledSource.get());
         }
         Bucket bucket = bucketOpener.apply(request.getUrl(), steps);
         if (request.getWorkspaceKey().isEmpty()) {

@@ -26,8 +26,10 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * Restores one workspace through the log, under new versions. It reads every object once before it changes anything. It then
@@ -67,31 +69,45 @@ final class WorkspaceRestore {
     }
 
     /**
-     * Deletes the workspace of an unfinished restore and releases it. A new fence first stops a restore that still runs.
-     *
-     * @param hasStoppedRestore true if a restore was stopped before its fence
+     * Ends an unfinished restore, and deletes and releases its workspace if that has changed. It takes the fence first, so that the
+     * {@code running} restore cannot succeed, and releases that only after the controller has stored the restore's end.
      */
     static CompletableFuture<String> cancelRestore(
-            RestoreCluster cluster, ByteString workspaceKey, boolean hasStoppedRestore) {
-        long restoreId = cluster.tasks().generateId();
+            RestoreCluster cluster, ByteString workspaceKey, Optional<StoredRestore.CancelledRestore> running) {
         String subject = "workspace " + Keys.getWorkspaceId(workspaceKey);
-        return cluster.readPartition(workspaceKey).thenCompose(partition -> {
-            if (!isFenced(partition, workspaceKey)) {
-                if (!hasStoppedRestore) {
-                    throw Tasks.createRejection(subject + " has no unfinished restore");
-                }
-                return CompletableFuture.completedFuture(
-                        "cancelled the restore of " + subject + ", which is unchanged");
-            }
-            return cluster.applyStep(
-                            workspaceKey,
-                            RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true))
-                    .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
-                    .thenCompose(_ -> cluster.applyStep(
-                            workspaceKey,
-                            RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
-                    .thenApply(_ -> "cancelled the restore of " + subject + ", which is now deleted");
-        });
+        Supplier<CompletableFuture<?>> stopper = running.map(StoredRestore.CancelledRestore::stopper)
+                .orElse(() -> CompletableFuture.completedFuture(true));
+        return running.map(cancelled -> cancelled.restore().waitForFence())
+                .orElseGet(() -> CompletableFuture.completedFuture(true))
+                .thenCompose(mayHaveFence -> (mayHaveFence ? CompletableFuture.completedFuture(true) : stopper.get())
+                        .thenCompose(_ -> cluster.readPartition(workspaceKey))
+                        .thenCompose(partition -> {
+                            if (isFenced(partition, workspaceKey)) {
+                                return deleteFencedWorkspace(cluster, workspaceKey, stopper)
+                                        .thenApply(
+                                                _ -> "cancelled the restore of " + subject + ", which is now deleted");
+                            }
+                            if (mayHaveFence) {
+                                throw Tasks.createRejection(subject + " has no unfinished restore");
+                            }
+                            return CompletableFuture.completedFuture(
+                                    "cancelled the restore of " + subject + ", which is unchanged");
+                        }));
+    }
+
+    private static CompletableFuture<?> deleteFencedWorkspace(
+            RestoreCluster cluster, ByteString workspaceKey, Supplier<CompletableFuture<?>> stopper) {
+        long restoreId = cluster.tasks().generateId();
+        RestoreStep.Builder fence =
+                RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true);
+        return cluster.applyStep(workspaceKey, fence)
+                .thenCompose(_ -> stopper.get())
+                // The restore can have taken the fence back before it was stopped.
+                .thenCompose(_ -> cluster.applyStep(workspaceKey, fence))
+                .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
+                .thenCompose(_ -> cluster.applyStep(
+                        workspaceKey,
+                        RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)));
     }
 
     /** Returns true once this restore can have changed the workspace. */
@@ -218,7 +234,7 @@ final class WorkspaceRestore {
                 .thenCompose(counts -> cluster.waitForStores(
                                 targetRange, cluster.startPhase("waiting for the stores", 0.9, 1))
                         .thenCompose(_ -> cluster.readPartition(targetKey))
-                        .thenAccept(this::requireNoRecovery)
+                        .thenAccept(this::requireOwnFence)
                         .thenCompose(_ -> cluster.applyStep(
                                 targetKey,
                                 RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)))
@@ -245,6 +261,14 @@ final class WorkspaceRestore {
                                 .setRestoreId(fenceId)
                                 .setTargetWorkspaceKey(targetKey)),
                 phase.addPart(chain.getTotalBytes()));
+    }
+
+    /** The release succeeds without a fence, because it can be a resend. */
+    private void requireOwnFence(RestoreStepResponse partition) {
+        requireNoRecovery(partition);
+        if (RestoreSteps.findFenceId(partition.getState(), targetKey) != restoreId) {
+            throw Tasks.createRejection("the restore was cancelled, or another one has taken the workspace");
+        }
     }
 
     private void requireNoRecovery(RestoreStepResponse partition) {

@@ -9,7 +9,11 @@ import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.routing.node.NodeTimeline;
 import com.worthwise.runtime.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,11 +40,17 @@ public final class WitnessMonitor {
     /** A listing costs over ten reads, so it only detects a bucket that was emptied or replaced. */
     private static final int READS_PER_LISTING = 30;
 
+    /** Covers a read, a write, and the read that confirms it. */
+    private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int MAX_REPLACEMENT_COUNT = 4096;
+
     private final NodeTimeline timeline;
     private final Bucket bucket;
     private final Clock clock;
     private final Supplier<Optional<GroupMembership>> ownerMembershipSource;
     private final CompletableFuture<WitnessRecord> firstRead = new CompletableFuture<>();
+    private final Map<Long, Announcement> announcementsByPartitionId = new TreeMap<>();
     private WitnessRecord newest = WitnessRecord.getDefaultInstance();
     private boolean reading;
     private boolean writing;
@@ -56,6 +66,9 @@ public final class WitnessMonitor {
     private volatile long leaseEndMillis = Long.MIN_VALUE;
     private volatile String readFailure = "";
     private volatile String writeFailure = "";
+
+    /** {@code recorded} completes once a record after {@code afterSequence} has the partition, or with false if that has timed out. */
+    private record Announcement(long afterSequence, CompletableFuture<Boolean> recorded) {}
 
     /** {@code ownerMembershipSource} has the controller's membership while this node leads it and writes the manifests. */
     public WitnessMonitor(
@@ -85,6 +98,25 @@ public final class WitnessMonitor {
                         == timeline.getBucketTimeline().getTimelineId()
                 ? record.getControllerMembership()
                 : GroupMembership.getDefaultInstance());
+    }
+
+    /** Implements {@code BackupMethods.ANNOUNCE_REPLACEMENT}. */
+    public CompletableFuture<Boolean> announceReplacement(long partitionId) {
+        Announcement announcement = announcementsByPartitionId.computeIfAbsent(
+                partitionId, _ -> new Announcement(newest.getSequence(), new CompletableFuture<>()));
+        bucket.tasks()
+                .waitFor(ANNOUNCEMENT_TIMEOUT)
+                .thenRun(() -> announcement.recorded().complete(false));
+        return announcement.recorded().thenCompose(recorded -> {
+            announcementsByPartitionId.remove(partitionId, announcement);
+            if (!recorded) {
+                LOGGER.warn(
+                        "the witness has not recorded the recovery of partition {}, so members that are cut off can still serve. {}",
+                        partitionId,
+                        getFailure());
+            }
+            return bucket.tasks().waitFor(recorded ? LEASE : Duration.ZERO);
+        });
     }
 
     /** Returns why this node must not serve clients now, or an empty string. Thread-safe. */
@@ -120,6 +152,7 @@ public final class WitnessMonitor {
         }
         takingOver |= newest.getTakeOver() && newest.getTimeline().getTimelineId() == own.getTimelineId();
         timeline.observeBucketTimeline(newest.getTimeline());
+        timeline.setAnnouncedReplacements(listReplacements(own));
         comparedTimeline = own;
     }
 
@@ -151,10 +184,24 @@ public final class WitnessMonitor {
                     leaseEndMillis = Math.max(leaseEndMillis, startMillis + LEASE.toMillis());
                     firstRead.complete(record);
                     acknowledgeClaim();
+                    confirmAnnouncements();
                     if (!writing) {
                         createNextRecord().ifPresentOrElse(this::writeRecord, () -> writeFailure = "");
                     }
                 });
+    }
+
+    private List<WitnessRecord.Replacement> listReplacements(Timeline own) {
+        return newest.getTimeline().getTimelineId() == own.getTimelineId() ? newest.getReplacementsList() : List.of();
+    }
+
+    private void confirmAnnouncements() {
+        for (WitnessRecord.Replacement replacement : listReplacements(timeline.getBucketTimeline())) {
+            Announcement announcement = announcementsByPartitionId.get(replacement.getPartitionId());
+            if (announcement != null && replacement.getSequence() > announcement.afterSequence()) {
+                announcement.recorded().complete(true);
+            }
+        }
     }
 
     /** Tells a take-over that this cluster still runs, so that it waits longer for the last manifest. */
@@ -184,11 +231,29 @@ public final class WitnessMonitor {
         Timeline own = timeline.getBucketTimeline();
         WitnessRecord.Builder next =
                 WitnessRecord.newBuilder().setSequence(newest.getSequence() + 1).setTimeline(own);
+        List<WitnessRecord.Replacement> replacements = new ArrayList<>(listReplacements(own));
+        replacements.removeIf(replacement -> announcementsByPartitionId.containsKey(replacement.getPartitionId()));
+        for (long partitionId : announcementsByPartitionId.keySet()) {
+            replacements.add(WitnessRecord.Replacement.newBuilder()
+                    .setPartitionId(partitionId)
+                    .setSequence(next.getSequence())
+                    .build());
+        }
+        next.addAllReplacements(
+                replacements.subList(Math.max(0, replacements.size() - MAX_REPLACEMENT_COUNT), replacements.size()));
         if (Timelines.supersedes(own, newest.getTimeline())) {
             return Optional.of(next.build());
         }
         if (!Timelines.isDefined(own) || Timelines.conflictsWith(own, newest.getTimeline())) {
             return Optional.empty();
+        }
+        if (!announcementsByPartitionId.isEmpty()
+                && own.getTimelineId() == newest.getTimeline().getTimelineId()) {
+            return Optional.of(newest.toBuilder()
+                    .setSequence(next.getSequence())
+                    .clearReplacements()
+                    .addAllReplacements(next.getReplacementsList())
+                    .build());
         }
         return ownerMembershipSource
                 .get()

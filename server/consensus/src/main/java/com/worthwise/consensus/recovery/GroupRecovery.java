@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /** Sends the steps of an operator's recovery to the replicas of one group. */
 public final class GroupRecovery {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(15);
-    private static final int BACKUP_COMPARISON_CLUSTER_VERSION = 5;
+    private static final int BACKUP_CLUSTER_VERSION = 5;
 
     private final HostContext host;
     private final GroupSummary group;
@@ -94,8 +94,8 @@ public final class GroupRecovery {
                     groupId, "the group has the leader " + leader.getReplica().getAddress());
         }
         if (group.isLostPartition()) {
-            return authority
-                    .replaceLostPartition(groupId, listSurvivingPartitions(allGroups))
+            return announceReplacement()
+                    .thenCompose(_ -> authority.replaceLostPartition(groupId, listSurvivingPartitions(allGroups)))
                     .thenCompose(replacement -> publishReplacement(replacement, ""));
         }
         ReplicaSummary best = group.findBestReplica().orElse(null);
@@ -115,15 +115,32 @@ public final class GroupRecovery {
                     .thenCompose(_ -> sendStep(best, step))
                     .thenApply(_ -> PartitionReplacement.getDefaultInstance());
         }
-        return replaceOutdatedSurvivor(survivorAddress, allGroups)
+        // The former voters stop first, so that the comparison sees their last restore point.
+        return announceReplacement()
+                .thenCompose(_ -> replaceOutdatedSurvivor(survivorAddress, allGroups))
                 .thenCompose(filled -> filled.map(replacement -> publishReplacement(replacement, ""))
                         .orElseGet(() -> continueFromSurvivor(best, step)));
     }
 
+    private CompletableFuture<?> announceReplacement() {
+        return usesBackup() && !group.listUnreachableMembers().isEmpty()
+                ? host.recoveryAuthority.announceReplacement(group.groupId(), listReachableAddresses())
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** If every quorum has a reachable voter, the others can neither serve nor have written anything to the backup that it lacks. */
+    private boolean usesBackup() {
+        return !group.hasAllCommittedEntries()
+                && host.environment.getDisk().getClusterVersion().isActive(BACKUP_CLUSTER_VERSION);
+    }
+
+    private List<String> listReachableAddresses() {
+        return group.reachableAddresses().stream().sorted().toList();
+    }
+
     private CompletableFuture<Optional<PartitionReplacement>> replaceOutdatedSurvivor(
             String survivorAddress, List<GroupSummary> allGroups) {
-        if (group.hasAllCommittedEntries()
-                || !host.environment.getDisk().getClusterVersion().isActive(BACKUP_COMPARISON_CLUSTER_VERSION)) {
+        if (!usesBackup()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         List<PartitionLocation> otherSurvivors = listSurvivingPartitions(allGroups.stream()
@@ -133,8 +150,7 @@ public final class GroupRecovery {
                 .getTransport()
                 .call(survivorAddress, ConsensusMethods.DESCRIBE_HISTORY, Int64Value.of(group.groupId()), STEP_TIMEOUT)
                 .thenCompose(history -> host.recoveryAuthority.replaceOutdatedSurvivor(
-                        history.toBuilder().addAllOtherSurvivors(otherSurvivors).build(),
-                        group.reachableAddresses().stream().sorted().toList()));
+                        history.toBuilder().addAllOtherSurvivors(otherSurvivors).build(), listReachableAddresses()));
     }
 
     private CompletableFuture<PartitionReplacement> continueFromSurvivor(

@@ -49,6 +49,11 @@ public interface RecoveryAuthority {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
+    /** Completes once the unreachable members of {@code partitionId} have stopped serving, if one of {@code logAddresses} has a witness that they reach. */
+    default CompletableFuture<?> announceReplacement(long partitionId, List<String> logAddresses) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Tells the reachable nodes of the controller that this node has founded, and gives it a directory of {@code survivors}. */
     default CompletableFuture<?> publishEmptyController(List<PartitionLocation> survivors) {
         return CompletableFuture.completedFuture(true);

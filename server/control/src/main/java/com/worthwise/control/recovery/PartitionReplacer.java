@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,7 @@ public final class PartitionReplacer {
                         replacement.setRange(lost.location.getRange());
                     }
                     if (request.getSource() == ReplacePartitionRequest.Source.SURVIVOR) {
+                        requireNoRunningLeader(lost);
                         return CompletableFuture.completedFuture(replacement.build());
                     }
                     if (lost == null || !lost.group.getLeaderAddress().isEmpty()) {
@@ -87,6 +89,17 @@ public final class PartitionReplacer {
                                             .build()))
                             .orElseGet(() -> replaceLostRanges(lost, request, replacement));
                 });
+    }
+
+    /** The caller can be cut off from a majority that still reaches the controller, and acknowledges writes. */
+    private void requireNoRunningLeader(@Nullable TrackedPartition partition) {
+        String leaderAddress = partition == null ? "" : partition.group.getLeaderAddress();
+        if (!leaderAddress.isEmpty() && !registry.isSilent(leaderAddress)) {
+            throw new RpcException(
+                    RpcStatus.REJECTED,
+                    "the partition has the leader " + registry.getName(leaderAddress)
+                            + ", which reports to the controller although --node does not reach it");
+        }
     }
 
     /** The keys after a surviving descendant belonged to a partition that nobody knows. They get a record, which is replaced in turn. */

@@ -2,6 +2,7 @@ package com.worthwise.control.recovery;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.replica.RecoveryAuthority;
@@ -46,6 +47,8 @@ public final class TimelineCoordinator implements RecoveryAuthority {
     private static final Logger LOGGER = LoggerFactory.getLogger(TimelineCoordinator.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(25);
 
     /** A node that joins can have to flush and quarantine all of its log replicas. */
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
@@ -147,12 +150,16 @@ public final class TimelineCoordinator implements RecoveryAuthority {
                 .setSource(ReplacePartitionRequest.Source.SURVIVOR)
                 .build();
         // A survivor can continue while the controller is down, under an ID that no controller has allocated.
-        return callController(ControlMethods.REPLACE_PARTITION, request)
-                .exceptionally(_ -> PartitionReplacement.newBuilder()
-                        .setPartitionId(partitionId)
-                        .setNewPartitionId(
-                                RandomIds.drawId(context.environment().createRandom()))
-                        .build());
+        return callController(ControlMethods.REPLACE_PARTITION, request).exceptionally(failure -> {
+            RpcException cause = RpcException.fromFailure(failure);
+            if (cause.getStatus() == RpcStatus.REJECTED) {
+                throw cause;
+            }
+            return PartitionReplacement.newBuilder()
+                    .setPartitionId(partitionId)
+                    .setNewPartitionId(RandomIds.drawId(context.environment().createRandom()))
+                    .build();
+        });
     }
 
     @Override
@@ -172,8 +179,8 @@ public final class TimelineCoordinator implements RecoveryAuthority {
                 .setOutdatedSurvivor(survivor.getLocation())
                 .addRecoveredPartitions(survivor.getLocation())
                 .addAllSurvivingPartitions(survivor.getOtherSurvivorsList());
-        return isBackupNewer(survivor, logAddresses)
-                .thenCompose(newer -> !newer
+        return callBackupNode(logAddresses, BackupMethods.COMPARE_SURVIVOR, survivor)
+                .thenCompose(newer -> !newer.map(BoolValue::getValue).orElse(false)
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : createEmptyPartition(request).handle((replacement, failure) -> {
                             if (failure != null) {
@@ -190,17 +197,23 @@ public final class TimelineCoordinator implements RecoveryAuthority {
                         }));
     }
 
-    /** Asks the first of {@code logAddresses} that has {@code backup.url}. */
-    private CompletableFuture<Boolean> isBackupNewer(SurvivorHistory survivor, List<String> logAddresses) {
+    @Override
+    public CompletableFuture<?> announceReplacement(long partitionId, List<String> logAddresses) {
+        return callBackupNode(logAddresses, BackupMethods.ANNOUNCE_REPLACEMENT, Int64Value.of(partitionId));
+    }
+
+    /** Calls the first of {@code logAddresses} that has {@code backup.url}. Returns nothing if none has. */
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Optional<R>> callBackupNode(
+            List<String> logAddresses, RpcMethod<Q, R> method, Q request) {
         if (logAddresses.isEmpty()) {
-            return CompletableFuture.completedFuture(false);
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         return transport
-                .call(logAddresses.getFirst(), BackupMethods.COMPARE_SURVIVOR, survivor, CONTROLLER_TIMEOUT)
-                .thenApply(BoolValue::getValue)
+                .call(logAddresses.getFirst(), method, request, BACKUP_TIMEOUT)
+                .thenApply(Optional::of)
                 .exceptionallyCompose(
                         failure -> RpcException.fromFailure(failure).getStatus() == RpcStatus.UNAVAILABLE
-                                ? isBackupNewer(survivor, logAddresses.subList(1, logAddresses.size()))
+                                ? callBackupNode(logAddresses.subList(1, logAddresses.size()), method, request)
                                 : CompletableFuture.failedFuture(failure));
     }
 

@@ -2,6 +2,7 @@ package com.worthwise.protocol.backup;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.BackupOperationRequest;
@@ -66,6 +67,13 @@ public final class BackupMethods {
      */
     public static final RpcMethod<SurvivorHistory, BoolValue> COMPARE_SURVIVOR =
             new RpcMethod<>(869, "compare_survivor_with_backup", SurvivorHistory.parser(), BoolValue.parser());
+
+    /**
+     * A log node with {@code backup.url}, from cluster version 5. Any other answers UNAVAILABLE. It takes a partition ID, and responds once
+     * the members that reach the bucket but no controller have stopped serving that partition, or once the bucket has failed.
+     */
+    public static final RpcMethod<Int64Value, Empty> ANNOUNCE_REPLACEMENT =
+            new RpcMethod<>(870, "announce_replacement", Int64Value.parser(), Empty.parser());
 
     private BackupMethods() {}
 }

@@ -9,6 +9,7 @@ import com.worthwise.protocol.message.JoinTimelineRequest;
 import com.worthwise.protocol.message.Timeline;
 import com.worthwise.protocol.message.TimelineRecord;
 import com.worthwise.protocol.message.TimelineStatus;
+import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.routing.ControllerLink;
 import com.worthwise.routing.PartitionRouter;
 import com.worthwise.runtime.Futures;
@@ -50,6 +51,8 @@ public final class NodeTimeline implements ControllerLink.Participant {
     private volatile LongSupplier controllerTermSource = () -> 0;
     private volatile @Nullable Supplier<String> witnessRefusalSource;
     private volatile Timeline bucketTimeline = Timeline.getDefaultInstance();
+
+    private volatile List<WitnessRecord.Replacement> announcedReplacements = List.of();
 
     /** The status in the last heartbeat response. */
     private TimelineStatus controllerStatus = TimelineStatus.getDefaultInstance();
@@ -94,6 +97,15 @@ public final class NodeTimeline implements ControllerLink.Participant {
     /** Declares that the cluster has a backup. {@code source} returns why its witness forbids serving now, or an empty string. */
     public void setWitnessRefusalSource(Supplier<String> source) {
         witnessRefusalSource = source;
+    }
+
+    /** Returns the forced recoveries of partitions that the witness has for this node's timeline. */
+    public List<WitnessRecord.Replacement> listAnnouncedReplacements() {
+        return announcedReplacements;
+    }
+
+    public void setAnnouncedReplacements(List<WitnessRecord.Replacement> replacements) {
+        announcedReplacements = replacements;
     }
 
     public boolean hasBackup() {

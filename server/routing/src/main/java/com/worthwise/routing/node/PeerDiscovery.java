@@ -2,6 +2,7 @@ package com.worthwise.routing.node;
 
 import com.google.protobuf.Empty;
 import com.worthwise.protocol.ControlMethods;
+import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.message.PartitionLocation;
 import com.worthwise.protocol.message.PeerAddresses;
 import com.worthwise.routing.ControllerLink;
@@ -54,6 +55,14 @@ public final class PeerDiscovery {
             router.learnLocation(location);
             return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
+        environment
+                .getTransport()
+                .registerHandler(
+                        TimelineMethods.LIST_RECOVERIES,
+                        _ -> CompletableFuture.completedFuture(PeerAddresses.newBuilder()
+                                .setTimelineStatus(timeline.getStatus())
+                                .addAllRecoveredPartitions(router.listRecoveredOwners())
+                                .build()));
         environment
                 .getTransport()
                 .registerHandler(

@@ -63,6 +63,12 @@ public final class RelayingTransport implements Transport {
     }
 
     @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callOnNewConnection(
+            String address, RpcMethod<Q, R> method, Q request, Duration connectTimeout, Duration timeout) {
+        return direct.callOnNewConnection(address, method, request, connectTimeout, timeout);
+    }
+
+    @Override
     public <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message) {
         PeerLink link = findLink(address, method);
         String relayAddress = "";

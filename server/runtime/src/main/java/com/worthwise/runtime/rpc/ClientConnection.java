@@ -9,6 +9,7 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +54,11 @@ final class ClientConnection {
 
     private volatile boolean peerExited;
 
+    /** Set by {@link #sendOnlyCall}. The end of such a connection says nothing about the peer. */
+    private volatile boolean singleUse;
+
+    private @Nullable Future<Channel> lastConnect;
+
     ClientConnection(NettyTransport transport, String address, EventLoop loop) {
         this.transport = transport;
         this.address = address;
@@ -81,6 +86,35 @@ final class ClientConnection {
             loop.execute(task);
         }
         return call.result;
+    }
+
+    /** Implements {@link Transport#callOnNewConnection} on an unused connection, and closes that afterwards. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> sendOnlyCall(
+            RpcMethod<Q, R> method, Q request, Duration connectTimeout, Duration timeout) {
+        singleUse = true;
+        CompletableFuture<R> result = sendMessage(method, request, timeout);
+        // The timer starts after the task that connects.
+        loop.execute(() -> loop.schedule(
+                () -> {
+                    if (lastConnect != null && !lastConnect.isDone()) {
+                        handleDisconnect("no connection within " + connectTimeout.toMillis() + " ms");
+                    }
+                },
+                connectTimeout.toNanos(),
+                TimeUnit.NANOSECONDS));
+        result.whenCompleteAsync((_, _) -> closeOnceConnected(), loop);
+        return result;
+    }
+
+    private void closeOnceConnected() {
+        Future<Channel> connect = lastConnect;
+        if (connect != null) {
+            connect.addListener(_ -> {
+                if (connect.isSuccess()) {
+                    connect.getNow().close();
+                }
+            });
+        }
     }
 
     /** See {@link Transport#hasExited}. Thread-safe. */
@@ -161,19 +195,29 @@ final class ClientConnection {
         if (sentCalls.remove(call.callId) != null) {
             call.fail(RpcStatus.TIMEOUT, "no response from " + address + " within " + timeout.toMillis() + " ms");
         } else if (unsentCalls.remove(call)) {
-            discardCall(call, "no connection within " + timeout.toMillis() + " ms");
+            // With singleUse, the peer's machine has accepted the connection, and its process has not answered the
+            // handshake.
+            discardCall(
+                    call,
+                    singleUse ? RpcStatus.TIMEOUT : RpcStatus.UNREACHABLE,
+                    "no connection within " + timeout.toMillis() + " ms");
         }
     }
 
     private void discardCall(Call<?> call, String reason) {
+        discardCall(call, RpcStatus.UNREACHABLE, reason);
+    }
+
+    private void discardCall(Call<?> call, RpcStatus status, String reason) {
         call.frame.release();
         queuedBytes.addAndGet(-call.sizeBytes);
-        call.fail(RpcStatus.UNREACHABLE, "cannot reach " + address + ": " + reason);
+        call.fail(status, "cannot reach " + address + ": " + reason);
     }
 
     private void openConnection() {
         connecting = true;
-        transport.connect(loop, address, new ResponseHandler()).addListener(result -> {
+        lastConnect = transport.connect(loop, address, new ResponseHandler());
+        lastConnect.addListener(result -> {
             peerExited = channelIntact
                     && result.cause() instanceof ConnectException
                     && !(result.cause() instanceof ConnectTimeoutException);
@@ -207,7 +251,9 @@ final class ClientConnection {
         while (!unsentCalls.isEmpty()) {
             discardCall(unsentCalls.remove(), reason);
         }
-        transport.notifyDisconnect(address);
+        if (!singleUse) {
+            transport.notifyDisconnect(address);
+        }
     }
 
     /** Appends the root cause, because OpenSSL has one message for every rejected certificate. */

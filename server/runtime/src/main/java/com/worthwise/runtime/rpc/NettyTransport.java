@@ -83,6 +83,14 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callOnNewConnection(
+            String address, RpcMethod<Q, R> method, Q request, Duration connectTimeout, Duration timeout) {
+        return address.equals(ownAddress)
+                ? callLocally(method, request, timeout)
+                : createConnection(address, method).sendOnlyCall(method, request, connectTimeout, timeout);
+    }
+
+    @Override
     public <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message) {
         if (address.equals(ownAddress)) {
             NetworkThreads.chooseLoop(threads.getGroup()).execute(() -> dispatchLocally(method, message));
@@ -236,13 +244,12 @@ public final class NettyTransport implements Transport {
         ClientConnection connection = connections.get(key);
         return connection != null
                 ? connection
-                : connections.computeIfAbsent(
-                        key,
-                        _ -> new ClientConnection(
-                                this,
-                                address,
-                                Objects.requireNonNullElseGet(
-                                        findDedicatedLoop(method.id()), threads.getGroup()::next)));
+                : connections.computeIfAbsent(key, _ -> createConnection(address, method));
+    }
+
+    private ClientConnection createConnection(String address, RpcMethod<?, ?> method) {
+        return new ClientConnection(
+                this, address, Objects.requireNonNullElseGet(findDedicatedLoop(method.id()), threads.getGroup()::next));
     }
 
     private @Nullable EventLoop findDedicatedLoop(int methodId) {

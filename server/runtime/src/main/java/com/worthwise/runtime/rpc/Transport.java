@@ -20,6 +20,15 @@ public interface Transport {
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             String address, RpcMethod<Q, R> method, Q request, Duration timeout);
 
+    /**
+     * Like {@link #call}, but directly and on a connection of its own, so that no retransmission backoff of an earlier outage delays it.
+     * It fails within {@code connectTimeout} unless the peer's machine accepts that connection.
+     */
+    default <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callOnNewConnection(
+            String address, RpcMethod<Q, R> method, Q request, Duration connectTimeout, Duration timeout) {
+        return call(address, method, request, connectTimeout);
+    }
+
     /** Sends {@code message} without a response. It is dropped if the peer is unreachable or its queue is full. */
     <Q extends MessageLite> void send(String address, RpcMethod<Q, ?> method, Q message);
 

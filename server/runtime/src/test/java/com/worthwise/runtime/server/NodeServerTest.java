@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,6 +171,24 @@ class NodeServerTest {
                 .hasMessageContaining("refused");
 
         assertThat(client.hasExited(forwarderAddress, ECHO)).isEqualTo(!reset);
+    }
+
+    @Test
+    void callOnANewConnectionGivesNoDisconnectHint() throws Exception {
+        NettyTransport client = createTransport("one");
+        List<String> disconnectedAddresses = new CopyOnWriteArrayList<>();
+        client.addDisconnectListener(disconnectedAddresses::add);
+        assertThat(client.callOnNewConnection(address, ECHO, MESSAGE, TIMEOUT, TIMEOUT)
+                        .join())
+                .isEqualTo(MESSAGE);
+
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<?> call = client.callOnNewConnection(
+                    "127.0.0.1:" + silent.getLocalPort(), ECHO, MESSAGE, TIMEOUT, Duration.ofMillis(200));
+            assertThat(getFailure(call).getStatus()).isEqualTo(RpcStatus.TIMEOUT);
+        }
+
+        assertThat(disconnectedAddresses).isEmpty();
     }
 
     @Test

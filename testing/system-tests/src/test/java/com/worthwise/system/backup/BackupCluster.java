@@ -7,7 +7,9 @@ import com.worthwise.backup.job.BackupSettings;
 import com.worthwise.client.model.BackupStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.TenantMethods;
 import com.worthwise.protocol.message.BackupJob;
+import com.worthwise.protocol.message.WorkspaceLimits;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
@@ -212,7 +214,14 @@ final class BackupCluster {
                     .limit(voterNames.size() / 2)
                     .toList();
             isolateNodes(outdatedNames);
-            requireSuccess("PUT", "/v1/admin/workspaces/election/limits", Map.of("max_chunks", count));
+            // A gateway would wait for the isolated voters until they are fenced, and could then not vote.
+            cluster.callNode(
+                    leaderName,
+                    TenantMethods.PUT_LIMITS,
+                    WorkspaceLimits.newBuilder()
+                            .setWorkspaceId("election")
+                            .setMaxChunks(count)
+                            .build());
             isolateNodes(voterNames.stream()
                     .filter(other -> !other.equals(name) && !outdatedNames.contains(other))
                     .toList());
@@ -226,14 +235,7 @@ final class BackupCluster {
     /** Cuts off only {@code names}. */
     void isolateNodes(List<String> names) {
         cluster.healPartitions();
-        for (String name : names) {
-            for (String other : listAllNodes()) {
-                if (!other.equals(name)) {
-                    cluster.blockLink(name, other);
-                    cluster.blockLink(other, name);
-                }
-            }
-        }
+        names.forEach(name -> cluster.separateNodes(List.of(name), listAllNodes()));
     }
 
     /** Loses the requests of the jobs that meet {@code condition}. */
@@ -295,6 +297,23 @@ final class BackupCluster {
         }
         assertThat(content).isNotEmpty();
         return content;
+    }
+
+    /** Restores the newest point of {@code bucket} into one new node, which must equal this cluster without embedding a chunk. */
+    void requireWholeRestore(SimulatedObjectStore bucket) {
+        flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket);
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
+        assertThat(target.listContent()).containsExactlyElementsOf(listContent());
+        target.verifyStores();
+        assertThat(target.countEmbeddedChunks()).isZero();
+    }
+
+    void requireCompactionWithinAMinute() {
+        String compactionId = startOperation("compactions", Map.of());
+        cluster.waitFor(Duration.ofMinutes(1));
+        assertThat(waitForOperation(compactionId, _ -> true).orElseThrow().state())
+                .isEqualTo("succeeded");
     }
 
     void verifyStores() {

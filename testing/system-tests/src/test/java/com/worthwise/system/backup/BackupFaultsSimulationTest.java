@@ -65,14 +65,7 @@ class BackupFaultsSimulationTest {
                 600);
         load.getWorkspaces().forEach(workspace -> load.addPages(workspace, 10));
         load.startTraffic();
-        new RandomFaults(
-                        source.cluster,
-                        random.split(),
-                        List.of(FaultKind.values()),
-                        WORKSPACE_IDS,
-                        Duration.ofSeconds(12),
-                        System.out::println)
-                .injectFaults(Duration.ofSeconds(60));
+        source.cluster.injectEveryFault(random.split(), WORKSPACE_IDS, Duration.ofSeconds(12), Duration.ofSeconds(60));
         source.operator.waitUntilHealthy();
 
         // One write each second, so the state after any prefix of them is known.

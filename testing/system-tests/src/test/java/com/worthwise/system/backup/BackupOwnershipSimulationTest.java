@@ -3,10 +3,9 @@ package com.worthwise.system.backup;
 import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.client.model.RestoreRequest;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.ChangePartitionRequest;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.simulator.SimulatedObjectStore;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -136,13 +135,12 @@ class BackupOwnershipSimulationTest {
         lostNames.forEach(source.cluster::destroyNode);
         source.cluster.healPartitions();
         source.cluster.waitFor(Duration.ofSeconds(15));
-        lostNames.forEach(name -> source.cluster.callNode(
-                survivorName,
-                ControlMethods.RECOVER_LOST_NODE,
-                RecoverLostNodeRequest.newBuilder()
-                        .setNode(name)
-                        .setAcceptDataLoss(true)
-                        .build()));
+        // Without its objects, the newer restore point does not replace the survivor.
+        Map<String, ByteString> dataObjects = bucket.getObjects().subMap("data/", "data0");
+        Map<String, ByteString> hiddenObjects = Map.copyOf(dataObjects);
+        dataObjects.clear();
+        source.cluster.declareLost(survivorName, lostNames);
+        dataObjects.putAll(hiddenObjects);
         // The increments that follow cannot use the journal.
         bucket.setFaults(SimulatedObjectStore.Faults.FULL);
         source.cluster.waitFor(Duration.ofSeconds(30));

@@ -47,7 +47,7 @@ class BackupPaceSimulationTest {
         assertThat(source.getStatus().state()).isEqualTo("running");
         assertThat(source.getStatus().lagMs()).isLessThan(15_000);
         assertThat(source.cluster.sumCounter(MISSES)).isEqualTo(missCount);
-        requireWholeRestore(source);
+        source.requireWholeRestore(bucket);
     }
 
     @Test
@@ -86,7 +86,7 @@ class BackupPaceSimulationTest {
 
         assertThat(listPathsWithSecret(source)).isEmpty();
         bucket.setFaults(SimulatedObjectStore.Faults.NONE);
-        requireWholeRestore(source);
+        source.requireWholeRestore(bucket);
     }
 
     @Test
@@ -126,7 +126,7 @@ class BackupPaceSimulationTest {
         assertThat(source.getStatus().state()).isEqualTo("starting");
         assertThat(listPathsWithSecret(source)).isEmpty();
         source.cluster.waitFor(Duration.ofMinutes(30));
-        requireWholeRestore(source);
+        source.requireWholeRestore(bucket);
     }
 
     /** Each second has a new page, and a delta or a whole text for an earlier one. */
@@ -145,15 +145,6 @@ class BackupPaceSimulationTest {
                     workspaceId, "page-" + second % 2, Map.of("text", createText(0, 1, 2, 3, 4, 5, paragraphId++)));
             source.cluster.waitFor(Duration.ofSeconds(1));
         }
-    }
-
-    private void requireWholeRestore(BackupCluster source) {
-        source.flushBackup();
-        BackupCluster target = new BackupCluster(2, "all=1", bucket);
-        target.restoreBackup(RestoreRequest.ofCluster(URL, null, false));
-        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
-        target.verifyStores();
-        assertThat(target.countEmbeddedChunks()).isZero();
     }
 
     @ParameterizedTest
@@ -189,19 +180,11 @@ class BackupPaceSimulationTest {
     void compactionDoesNotWaitForLeftoverVectorsAfterARestart() {
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
         source.putDocument("notes", SECRET, Map.of("text", "a page"));
-        String time = source.flushBackup();
-        source.dropJobs(job -> job.hasUnload());
-        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        restoreWithoutUnload(source);
         source.restartNode("node-1");
         source.requireSuccess("DELETE", "/v1/workspaces/notes", null);
 
-        String compactionId = source.startOperation("compactions", Map.of());
-        source.cluster.waitFor(Duration.ofMinutes(1));
-
-        assertThat(source.waitForOperation(compactionId, _ -> true)
-                        .orElseThrow()
-                        .state())
-                .isEqualTo("succeeded");
+        source.requireCompactionWithinAMinute();
         assertThat(listPathsWithSecret(source)).isEmpty();
     }
 
@@ -209,9 +192,7 @@ class BackupPaceSimulationTest {
     void editsThatUseLeftoverVectorsDoNotBlockAnErasure() {
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
         source.putDocument("notes", "page", Map.of("text", "unchecked"));
-        String time = source.flushBackup();
-        source.dropJobs(job -> job.hasUnload());
-        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
+        restoreWithoutUnload(source);
         source.startOperation("compactions", Map.of());
 
         for (int minute = 0; minute < 12; minute++) {
@@ -220,6 +201,13 @@ class BackupPaceSimulationTest {
         }
 
         source.requireOutcome("succeeded", "compactions", Map.of());
+    }
+
+    /** Overwrites the workspace from a new restore point, and leaves the loaded vectors. */
+    private static void restoreWithoutUnload(BackupCluster source) {
+        String time = source.flushBackup();
+        source.dropJobs(job -> job.hasUnload());
+        source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
     }
 
     private static List<String> listPathsWithSecret(BackupCluster source) {

@@ -134,13 +134,7 @@ class BackupSimulationTest {
 
         assertThat(source.requireOutcome("failed", "backup/verifications", Map.of()))
                 .contains("is missing", "no longer needs them");
-        source.flushBackup();
-
-        BackupCluster target = new BackupCluster(2, "all=1", bucket);
-        target.restoreBackup(RESTORE);
-        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
-        target.verifyStores();
-        assertThat(target.countEmbeddedChunks()).isZero();
+        source.requireWholeRestore(bucket);
 
         // The earlier restore points stay damaged. Once their batch of manifests is complete, they cause no further
         // base.
@@ -238,13 +232,7 @@ class BackupSimulationTest {
                 assertThat(source.getStatus().detail()).isEmpty();
             }
         }
-        source.flushBackup();
-
-        BackupCluster target = new BackupCluster(2, "all=1", bucket);
-        target.restoreBackup(RESTORE);
-        assertThat(target.listContent()).containsExactlyElementsOf(source.listContent());
-        target.verifyStores();
-        assertThat(target.countEmbeddedChunks()).isZero();
+        source.requireWholeRestore(bucket);
     }
 
     @Test
@@ -549,13 +537,7 @@ class BackupSimulationTest {
         source.verifyStores();
         source.restoreBackup(RestoreRequest.ofWorkspace(URL, time, "notes", null, true));
 
-        String compactionId = source.startOperation("compactions", Map.of());
-        source.cluster.waitFor(Duration.ofMinutes(1));
-
-        assertThat(source.waitForOperation(compactionId, _ -> true)
-                        .orElseThrow()
-                        .state())
-                .isEqualTo("succeeded");
+        source.requireCompactionWithinAMinute();
     }
 
     @Test

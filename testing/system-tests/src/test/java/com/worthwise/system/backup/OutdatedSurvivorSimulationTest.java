@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.simulator.SimulatedObjectStore;
 import java.time.Duration;
@@ -71,10 +69,8 @@ class OutdatedSurvivorSimulationTest {
 
     @Test
     void deposedLeaderWithHigherVersionsContinuesFromTheBackup() {
-        String leaderName = source.operator.findStatus("notes-0").orElseThrow().shards().stream()
-                .filter(shard -> shard.store().equals("log"))
-                .findFirst()
-                .orElseThrow()
+        String leaderName = source.cluster
+                .waitForPartition("notes-0", shard -> shard.leader() != null)
                 .leader();
         List<String> followerNames = new ArrayList<>(source.cluster.listNodes("log"));
         followerNames.remove(leaderName);
@@ -91,7 +87,7 @@ class OutdatedSurvivorSimulationTest {
         followerNames.forEach(source.cluster::destroyNode);
         source.cluster.healPartitions();
 
-        assertThat(recoverFrom(leaderName, followerNames).getReplacementsList())
+        assertThat(source.cluster.declareLost(leaderName, followerNames).getReplacementsList())
                 .singleElement()
                 .matches(PartitionReplacement::getSurvivorOutdated);
 
@@ -164,21 +160,6 @@ class OutdatedSurvivorSimulationTest {
     }
 
     private RecoverLostNodeResponse recoverFromSurvivor() {
-        return recoverFrom(survivorName, lostNames);
-    }
-
-    /** Returns the merged responses. */
-    private RecoverLostNodeResponse recoverFrom(String calledName, List<String> names) {
-        RecoverLostNodeResponse.Builder merged = RecoverLostNodeResponse.newBuilder();
-        for (String name : names) {
-            merged.mergeFrom(source.cluster.callNode(
-                    calledName,
-                    ControlMethods.RECOVER_LOST_NODE,
-                    RecoverLostNodeRequest.newBuilder()
-                            .setNode(name)
-                            .setAcceptDataLoss(true)
-                            .build()));
-        }
-        return merged.build();
+        return source.cluster.declareLost(survivorName, lostNames);
     }
 }

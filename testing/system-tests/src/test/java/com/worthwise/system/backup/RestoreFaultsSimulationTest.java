@@ -8,7 +8,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.Operation;
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.consensus.message.FetchStateRequest;
+import com.worthwise.log.message.CopyCursor;
+import com.worthwise.log.rows.LogTables;
 import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulationSeeds;
 import com.worthwise.system.topology.MajorityLoss;
 import com.worthwise.system.topology.VersionedTraffic;
@@ -123,6 +127,49 @@ class RestoreFaultsSimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listLoadSeeds")
     void restoresAFullCopyToEveryReplica(long runSeed) {
+        BackupCluster drill = createDrillOfAFullCopy(runSeed);
+
+        runRestore(drill, RestoreRequest.ofCluster(URL, null, false));
+
+        requireContent(drill, points.getLast());
+    }
+
+    /** The load then usually advances before the last request of a follower's state copy. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void restoresAFullCopyWhileStateCopiesAreDelayed(long runSeed) {
+        BackupCluster drill = createDrillOfAFullCopy(runSeed);
+        Simulation simulation = drill.cluster.getSimulation();
+        simulation.getNetwork().setInterceptor((message, deliver) -> {
+            if (message.payload() instanceof FetchStateRequest request && followsPlannedRanges(request)) {
+                simulation.schedule(Duration.ofSeconds(14), () -> deliver.accept(request));
+            } else {
+                deliver.accept(message.payload());
+            }
+        });
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(5), false));
+        String operationId = drill.startOperation("restores", RestoreRequest.ofCluster(URL, null, false));
+        drill.waitForOperation(operationId, operation -> operation.detail().contains("loading"));
+        bucket.setFaults(new SimulatedObjectStore.Faults(0, Duration.ofSeconds(40), false));
+        drill.cluster.waitForPartition(
+                "large", shard -> shard.replicas().stream().anyMatch(replica -> replica.appliedVersion() > 0));
+
+        emptyFollowerDuringLoad(drill);
+
+        drill.requireRestored(operationId);
+        drill.operator.waitUntilHealthy();
+        requireContent(drill, points.getLast());
+    }
+
+    private static boolean followsPlannedRanges(FetchStateRequest request) {
+        if (request.getGroupId() == 0) {
+            return false;
+        }
+        CopyCursor cursor = LogTables.parseMessage(CopyCursor.parser(), request.getCopyRequest());
+        return cursor.getAfterVersion() > 0 && cursor.getThroughVersion() == 0;
+    }
+
+    private BackupCluster createDrillOfAFullCopy(long runSeed) {
         seed = runSeed;
         random = new SplittableRandom(seed);
         current = new BackupCluster(seed, "all=1", bucket, "log.initial_partition_count", "1");
@@ -130,11 +177,7 @@ class RestoreFaultsSimulationTest {
         current.changeBackupUrl(URL);
         current.restartNode("node-1");
         recordPoint();
-        BackupCluster drill = createCluster();
-
-        runRestore(drill, RestoreRequest.ofCluster(URL, null, false));
-
-        requireContent(drill, points.getLast());
+        return createCluster();
     }
 
     /** Small limits make a follower that has missed a part of a restore copy state, and a late store read the write-ahead log. */
@@ -290,14 +333,7 @@ class RestoreFaultsSimulationTest {
 
     /** A follower that has only restarted reads the leader's write-ahead log, but an empty one copies the partly loaded state. */
     private void emptyFollowerDuringLoad(BackupCluster target) {
-        ClusterStatus.Shard partition = target
-                .operator
-                .waitForValue("the status", BackupCluster.TIMEOUT, () -> target.operator.findStatus("large"))
-                .shards()
-                .stream()
-                .filter(shard -> shard.store().equals("log"))
-                .findFirst()
-                .orElseThrow();
+        ClusterStatus.Shard partition = target.cluster.waitForPartition("large", _ -> true);
         String name = partition.replicas().stream()
                 .map(ClusterStatus.Replica::node)
                 .filter(node -> !node.equals(partition.leader()))

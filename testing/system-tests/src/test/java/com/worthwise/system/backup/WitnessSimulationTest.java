@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.client.model.RestoreRequest;
-import com.worthwise.protocol.ControlMethods;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.SimulatedObjectStore;
@@ -56,15 +54,7 @@ class WitnessSimulationTest {
         source.cluster.waitFor(Duration.ofSeconds(10));
         assertThat(sendWrite(source, "node-2")).isEqualTo(200);
 
-        for (String name : lostNames) {
-            source.cluster.callNode(
-                    "node-1",
-                    ControlMethods.RECOVER_LOST_NODE,
-                    RecoverLostNodeRequest.newBuilder()
-                            .setNode(name)
-                            .setAcceptDataLoss(true)
-                            .build());
-        }
+        source.cluster.declareLost("node-1", lostNames);
 
         for (int count = 0; sendWrite(source, "node-1") != 200; count++) {
             assertThat(count).isLessThan(100);

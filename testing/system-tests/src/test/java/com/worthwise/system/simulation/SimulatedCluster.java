@@ -4,15 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.MessageLite;
 import com.worthwise.client.Json;
+import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
 import com.worthwise.control.recovery.SeedHistory;
 import com.worthwise.embedder.fake.FakeEmbedderHandler;
 import com.worthwise.node.Node;
 import com.worthwise.node.NodeSettings;
+import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.NodeDescriptor;
+import com.worthwise.protocol.message.RecoverLostNodeRequest;
+import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
@@ -32,6 +36,8 @@ import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.simulator.Simulation;
 import com.worthwise.testkit.check.FakeModels;
 import com.worthwise.testkit.fault.ClusterOperator;
+import com.worthwise.testkit.fault.FaultKind;
+import com.worthwise.testkit.fault.RandomFaults;
 import com.worthwise.testkit.fault.TestCluster;
 import com.worthwise.testkit.history.ApiConnection;
 import io.micrometer.core.instrument.Counter;
@@ -50,8 +56,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /** Production nodes, the fake embedder and clients in one simulation. Node {@code log-1} is at {@code log-1:1}. */
 public final class SimulatedCluster implements TestCluster {
@@ -433,6 +441,52 @@ public final class SimulatedCluster implements TestCluster {
     @Override
     public void blockLink(String senderName, String receiverName) {
         simulation.getNetwork().blockLink(getAddress(senderName), getAddress(receiverName));
+    }
+
+    /** Runs {@link RandomFaults} of every kind for {@code duration}. {@code maxFaultDuration} bounds each of them. */
+    public void injectEveryFault(
+            RandomGenerator random, List<String> workspaceIds, Duration maxFaultDuration, Duration duration) {
+        new RandomFaults(this, random, List.of(FaultKind.values()), workspaceIds, maxFaultDuration, System.out::println)
+                .injectFaults(duration);
+    }
+
+    /** Cuts {@code names} off from those of {@code otherNames} that are not among them, in both directions. */
+    public void separateNodes(List<String> names, List<String> otherNames) {
+        for (String other : otherNames) {
+            if (!names.contains(other)) {
+                names.forEach(name -> {
+                    blockLink(name, other);
+                    blockLink(other, name);
+                });
+            }
+        }
+    }
+
+    /** Runs {@code recover --lost-node --accept-data-loss} at {@code calledName} for each of {@code lostNames}, and merges the responses. */
+    public RecoverLostNodeResponse declareLost(String calledName, List<String> lostNames) {
+        RecoverLostNodeResponse.Builder merged = RecoverLostNodeResponse.newBuilder();
+        for (String name : lostNames) {
+            merged.mergeFrom(callNode(
+                    calledName,
+                    ControlMethods.RECOVER_LOST_NODE,
+                    RecoverLostNodeRequest.newBuilder()
+                            .setNode(name)
+                            .setAcceptDataLoss(true)
+                            .build()));
+        }
+        return merged.build();
+    }
+
+    /** Returns the log row of {@code workspaceId} in the first status in which that meets {@code condition}. */
+    public ClusterStatus.Shard waitForPartition(String workspaceId, Predicate<ClusterStatus.Shard> condition) {
+        return getOperator()
+                .waitForValue(
+                        "the partition of " + workspaceId,
+                        ClusterOperator.RECOVERY_TIMEOUT,
+                        () -> getOperator().findStatus(workspaceId).stream()
+                                .flatMap(status -> status.shards().stream())
+                                .filter(shard -> shard.store().equals("log") && condition.test(shard))
+                                .findFirst());
     }
 
     @Override

@@ -82,7 +82,7 @@ class AbandonedTimelineTest {
         cluster.waitFor(Duration.ofMinutes(3));
         split.compactWithoutQuarantinedReplicas();
 
-        List<String> names = listOtherNodes();
+        List<String> names = split.listOtherNodes();
         names.forEach(cluster::killNode);
         String lostName = split.followerNames.getLast();
         startNodes(names.stream().filter(name -> !name.equals(lostName)).toList());
@@ -117,7 +117,7 @@ class AbandonedTimelineTest {
 
         assertThatThrownBy(() -> split.adoptNode(lostNames.getFirst(), "text-1", true))
                 .hasMessageContaining("empty data directory");
-        List<String> emptiedNames = listOtherNodes().stream()
+        List<String> emptiedNames = split.listOtherNodes().stream()
                 .filter(name -> !lostNames.contains(name))
                 .toList();
         emptiedNames.forEach(cluster::killNode);
@@ -225,7 +225,7 @@ class AbandonedTimelineTest {
         recoverAtLeader();
         startNodes(split.followerNames);
         split.adoptNode(split.followerNames.getFirst(), split.leaderName, true);
-        listOtherNodes().stream()
+        split.listOtherNodes().stream()
                 .filter(name -> !split.followerNames.contains(name))
                 .forEach(name -> split.adoptNode(split.followerNames.getFirst(), name, true));
         split.textsByWorkspace.putAll(oldTextsByWorkspace);
@@ -271,7 +271,7 @@ class AbandonedTimelineTest {
         isolateLeader();
         cluster.waitFor(Duration.ofSeconds(40));
         split.writePages(1);
-        List<String> lostNames = listOtherNodes().stream()
+        List<String> lostNames = split.listOtherNodes().stream()
                 .filter(cluster.listNodes("log")::contains)
                 .toList();
         lostNames.stream()
@@ -283,14 +283,14 @@ class AbandonedTimelineTest {
     }
 
     private void isolateLeader() {
-        for (String name : listOtherNodes()) {
+        for (String name : split.listOtherNodes()) {
             cluster.blockLink(split.leaderName, name);
             cluster.blockLink(name, split.leaderName);
         }
     }
 
     private void restartWithoutTimelines() {
-        List<String> names = Stream.concat(Stream.of(split.leaderName), listOtherNodes().stream())
+        List<String> names = Stream.concat(Stream.of(split.leaderName), split.listOtherNodes().stream())
                 .toList();
         names.forEach(cluster::killNode);
         for (String name : names) {
@@ -325,13 +325,6 @@ class AbandonedTimelineTest {
     private void startNodes(List<String> names) {
         names.forEach(cluster::startNode);
         cluster.waitFor(Duration.ofSeconds(10));
-    }
-
-    private List<String> listOtherNodes() {
-        return Stream.of("log", "text", "metadata", "vector", "gateway")
-                .flatMap(role -> cluster.listNodes(role).stream())
-                .filter(name -> !name.equals(split.leaderName))
-                .toList();
     }
 
     private void assertPagesSearchable() {

@@ -12,7 +12,6 @@ import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.StoreReplicaStatus;
 import com.worthwise.protocol.message.Timeline;
@@ -30,11 +29,15 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Log nodes that were declared lost return with a controller of their own. */
 @Execution(ExecutionMode.CONCURRENT)
 class CompetingRecoveriesTest {
+    private static final ForceRecoveryRequest FORCE_PARTITION =
+            ForceRecoveryRequest.newBuilder().setPartitionId(1).build();
+
     private SplitCluster split;
     private SimulatedCluster cluster;
     private String firstName;
@@ -77,11 +80,11 @@ class CompetingRecoveriesTest {
     @Test
     void recoveriesThatKnowNothingOfEachOtherWaitForOneCommand() {
         startCluster(3);
-        blockFirstNode(listOtherNodes());
+        blockFirstNode(split.listOtherNodes());
         cluster.destroyNode(thirdName);
         cluster.waitFor(Duration.ofSeconds(5));
-        declareLost(firstName, List.of(secondName, thirdName));
-        declareLost(secondName, List.of(firstName, thirdName));
+        cluster.declareLost(firstName, List.of(secondName, thirdName));
+        cluster.declareLost(secondName, List.of(firstName, thirdName));
         split.writePages(1);
         cluster.healPartitions();
         cluster.waitFor(Duration.ofSeconds(2));
@@ -106,7 +109,7 @@ class CompetingRecoveriesTest {
     void secondClusterKeepsItsWritesAfterItsLogNodesPause() {
         isolateFirstNode(3);
         split.writePages(1);
-        declareLost(firstName, List.of(secondName));
+        cluster.declareLost(firstName, List.of(secondName));
         cluster.healPartitions();
         cluster.waitFor(Duration.ofSeconds(20));
         for (String name : List.of(secondName, thirdName)) {
@@ -117,17 +120,17 @@ class CompetingRecoveriesTest {
         }
 
         cluster.killNode(firstName);
-        declareLost(thirdName, List.of(firstName));
+        cluster.declareLost(thirdName, List.of(firstName));
         split.assertPagesReadable();
     }
 
     @Test
     void secondClusterWaitsAlthoughNoneOfItsRunningNodesIsDeclared() {
         isolateFirstNode(4);
-        declareLost(firstName, List.of(secondName));
+        cluster.declareLost(firstName, List.of(secondName));
         cluster.killNode(secondName);
         cluster.healPartitions();
-        listOtherNodes().forEach(name -> cluster.blockLink(name, firstName));
+        split.listOtherNodes().forEach(name -> cluster.blockLink(name, firstName));
         cluster.waitFor(Duration.ofSeconds(10));
 
         assertGatewaysWaitUntilFirstNodeIsDeclaredLost();
@@ -137,11 +140,11 @@ class CompetingRecoveriesTest {
     void recoveryAtASupersededNodeIsRefusedWhileTheLaterTimelineRuns() {
         startCluster(3);
         split.followerNames.forEach(cluster::killNode);
-        declareLost(firstName, split.followerNames);
+        cluster.declareLost(firstName, split.followerNames);
         split.writePages(1);
         startAndWait(List.of(secondName));
 
-        assertThatThrownBy(() -> declareLost(secondName, List.of(thirdName)))
+        assertThatThrownBy(() -> cluster.declareLost(secondName, List.of(thirdName)))
                 .hasMessageContaining("is running on timeline");
         assertThatThrownBy(() -> cluster.callNode(
                         secondName, LogMethods.FORCE_RECOVERY, ForceRecoveryRequest.getDefaultInstance()))
@@ -155,7 +158,7 @@ class CompetingRecoveriesTest {
         String textName = cluster.listNodes("text").getFirst();
         List<String> missedNames = List.of(textName, secondName, thirdName);
         missedNames.forEach(cluster::killNode);
-        declareLost(firstName, List.of(secondName));
+        cluster.declareLost(firstName, List.of(secondName));
         split.writePages(1);
         startAndWait(missedNames);
 
@@ -177,19 +180,10 @@ class CompetingRecoveriesTest {
     @Test
     void formerVotersOfAReplacedPartitionQuarantineTheirReplicasWhenTheyReturn() {
         startCluster(5);
-        split.followerNames.forEach(name -> listOtherNodes().stream()
-                .filter(other -> !split.followerNames.contains(other))
-                .forEach(other -> {
-                    cluster.blockLink(name, other);
-                    cluster.blockLink(other, name);
-                }));
-        blockFirstNode(split.followerNames);
+        isolateNodes(split.followerNames);
         cluster.waitFor(Duration.ofSeconds(5));
         Timeline timeline = getTimeline(firstName);
-        PartitionReplacement replacement = cluster.callNode(
-                firstName,
-                LogMethods.FORCE_RECOVERY,
-                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+        PartitionReplacement replacement = forcePartition();
         split.assertPagesReadable();
         split.writePages(1);
 
@@ -219,7 +213,7 @@ class CompetingRecoveriesTest {
             deliver.accept(message.payload());
         });
 
-        declareLost(firstName, split.followerNames);
+        cluster.declareLost(firstName, split.followerNames);
         split.writePage("w0");
 
         assertPageBecomesSearchable();
@@ -235,7 +229,7 @@ class CompetingRecoveriesTest {
     void cutOffSideRefusesWritesAfterARecovery() {
         List<String> lostNames = isolateFirstNode(3);
         split.writePages(1);
-        declareLost(firstName, lostNames);
+        cluster.declareLost(firstName, lostNames);
 
         boolean acknowledged = split.tryWritePage("w0");
         KnownFailure.runAssertion(() -> assertThat(acknowledged).isFalse());
@@ -243,25 +237,93 @@ class CompetingRecoveriesTest {
 
     @Test
     @ExpectedToFail(
-            value = "Two voters that hear nothing else cannot tell a recovery from an outage of the controller",
+            value =
+                    "Without a witness, two voters that hear nothing else cannot tell a recovery from an outage of the controller",
             withExceptions = KnownFailure.class)
     void formerVotersAcknowledgeNoWriteAfterTheirPartitionIsReplaced() {
+        String gatewayName = replacePartitionBesideFormerVoters();
+
+        int status = sendToGateway(gatewayName, "PUT").status();
+        KnownFailure.runAssertion(() -> assertThat(status).isNotEqualTo(200));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT", "GET"})
+    void formerVotersServeNoRequestOnceTheNetworkHasHealed(String method) {
+        String gatewayName = replacePartitionBesideFormerVoters();
+        long version = sendToGateway(cluster.listNodes("gateway").getLast(), "PUT")
+                .parseTree()
+                .required("version")
+                .asLong();
+        // The connections of the heartbeats still wait for a retransmission.
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            if (!(message.payload() instanceof HeartbeatRequest)) {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.healPartitions();
+
+        Reply reply = sendToGateway(gatewayName, method);
+
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(reply.parseTree().path("version").asLong()).isGreaterThanOrEqualTo(version);
+    }
+
+    @Test
+    void recoveryIsRefusedWhileTheLeaderReportsToTheController() {
+        startCluster(5);
+        String controllerName = split.operator
+                .sendRequest("GET", "/v1/admin/cluster", null)
+                .parseTree()
+                .required("controller_leader")
+                .asText();
+        String calledName = split.followerNames.stream()
+                .filter(name -> !name.equals(controllerName))
+                .findFirst()
+                .orElseThrow();
+        List<String> majorityAddresses = Stream.of(firstName, secondName, thirdName)
+                .filter(name -> !name.equals(calledName))
+                .map(SimulatedCluster::getAddress)
+                .toList();
+        String calledAddress = SimulatedCluster.getAddress(calledName);
+        // Unlike a blocked link, this leaves the calls to the controller, and no relay replaces it.
+        cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            List<String> ends = List.of(message.sender(), message.receiver());
+            if (message.method().id() / 100 == ControlMethods.HEARTBEAT.id() / 100
+                    || !ends.contains(calledAddress)
+                    || (ends.stream().noneMatch(majorityAddresses::contains)
+                            && !message.method().name().equals("relay"))) {
+                deliver.accept(message.payload());
+            }
+        });
+        cluster.waitFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> cluster.callNode(calledName, LogMethods.FORCE_RECOVERY, FORCE_PARTITION))
+                .hasMessageContaining("reports to the controller");
+        split.writePages(1);
+    }
+
+    /** Returns the gateway that is cut off together with two members. */
+    private String replacePartitionBesideFormerVoters() {
         startCluster(5);
         String gatewayName = cluster.listNodes("gateway").getFirst();
-        List<String> isolatedNames = List.of(secondName, thirdName, gatewayName);
-        isolateNodes(isolatedNames);
+        isolateNodes(List.of(secondName, thirdName, gatewayName));
         cluster.waitFor(Duration.ofSeconds(5));
-        cluster.callNode(
-                firstName,
-                LogMethods.FORCE_RECOVERY,
-                ForceRecoveryRequest.newBuilder().setPartitionId(1).build());
+        forcePartition();
+        cluster.waitFor(Duration.ofSeconds(2));
+        return gatewayName;
+    }
 
+    private PartitionReplacement forcePartition() {
+        return cluster.callNode(firstName, LogMethods.FORCE_RECOVERY, FORCE_PARTITION);
+    }
+
+    private Reply sendToGateway(String gatewayName, String method) {
         ApiConnection gateway = cluster.connectTo(List.of(gatewayName));
-        int status = cluster.runOnLoop(
-                        gateway.getLoop(),
-                        () -> gateway.sendRequest("PUT", SplitCluster.getPagePath("w0"), Map.of("text", "text")))
-                .status();
-        KnownFailure.runAssertion(() -> assertThat(status).isNotEqualTo(200));
+        return cluster.runOnLoop(
+                gateway.getLoop(),
+                () -> gateway.sendRequest(
+                        method, SplitCluster.getPagePath("w0"), method.equals("PUT") ? Map.of("text", "text") : null));
     }
 
     @Test
@@ -279,7 +341,7 @@ class CompetingRecoveriesTest {
                 voterNames.stream().filter(name -> !name.equals(otherVoterName)).toList();
         keptNames.forEach(cluster::killNode);
         cluster.waitFor(Duration.ofSeconds(5));
-        declareLost(otherVoterName, keptNames);
+        cluster.declareLost(otherVoterName, keptNames);
         split.splitPartition(SplitCluster.listWorkspacesInKeyOrder().get(6));
         isolateNodes(keptNames);
         startAndWait(keptNames);
@@ -297,12 +359,10 @@ class CompetingRecoveriesTest {
     }
 
     private void isolateNodes(List<String> names) {
-        Stream.concat(Stream.of(firstName), listOtherNodes().stream())
-                .filter(other -> !names.contains(other))
-                .forEach(other -> names.forEach(name -> {
-                    cluster.blockLink(name, other);
-                    cluster.blockLink(other, name);
-                }));
+        cluster.separateNodes(
+                names,
+                Stream.concat(Stream.of(firstName), split.listOtherNodes().stream())
+                        .toList());
     }
 
     @Test
@@ -321,7 +381,7 @@ class CompetingRecoveriesTest {
                 .contains(firstName, "--adopt-node");
 
         split.adoptNode(spareName, firstName, false);
-        declareLost(spareName, split.followerNames);
+        cluster.declareLost(spareName, split.followerNames);
         split.assertPagesReadable();
     }
 
@@ -339,7 +399,7 @@ class CompetingRecoveriesTest {
         assertThat(parent.getTimelineId()).isGreaterThan(Timelines.INITIAL.getTimelineId());
         assertThat(child.getAncestorIdsList()).containsExactly(parent.getTimelineId());
         assertThat(Timelines.supersedes(child, restored)).isTrue();
-        assertThat(listOtherNodes()).map(this::getTimeline).containsOnly(child);
+        assertThat(split.listOtherNodes()).map(this::getTimeline).containsOnly(child);
         split.assertPagesReadable();
         split.writePages(1);
     }
@@ -350,7 +410,7 @@ class CompetingRecoveriesTest {
         List<String> spareNames = split.listSpareNames();
         cluster.getSimulation().getNetwork().isolateMachine(SimulatedCluster.getAddress(spareNames.getFirst()));
         cluster.killNode(spareNames.getLast());
-        declareLost(firstName, List.of(spareNames.getLast()));
+        cluster.declareLost(firstName, List.of(spareNames.getLast()));
         cluster.healPartitions();
         // The node gets notices before its next heartbeat response.
         cluster.listNodes("log").forEach(name -> cluster.blockLink(spareNames.getFirst(), name));
@@ -368,7 +428,7 @@ class CompetingRecoveriesTest {
         startCluster(3);
         List<String> lostNames = List.of(secondName, thirdName);
         lostNames.forEach(cluster::killNode);
-        declareLost(firstName, lostNames);
+        cluster.declareLost(firstName, lostNames);
         cluster.saveDisk(firstName);
         lostNames.forEach(cluster::emptyDisk);
         startAndWait(lostNames);
@@ -384,7 +444,7 @@ class CompetingRecoveriesTest {
     @Test
     void supersededNodesKeepTheirWritesAndServeOnlyAfterACommand() {
         List<String> lostNames = isolateFirstNode(4);
-        declareLost(firstName, lostNames);
+        cluster.declareLost(firstName, lostNames);
         split.writePages(1);
         cluster.healPartitions();
         List.of("text", "metadata", "vector", "gateway").forEach(role -> blockFirstNode(cluster.listNodes(role)));
@@ -392,11 +452,11 @@ class CompetingRecoveriesTest {
         lostNames.forEach(this::assertStaysOut);
 
         cluster.killNode(firstName);
-        listOtherNodes().forEach(cluster::killNode);
-        startAndWait(listOtherNodes());
+        split.listOtherNodes().forEach(cluster::killNode);
+        startAndWait(split.listOtherNodes());
         assertGatewaysRefuseRequests();
 
-        declareLost(secondName, List.of(firstName));
+        cluster.declareLost(secondName, List.of(firstName));
         split.assertPagesReadable();
     }
 
@@ -410,13 +470,13 @@ class CompetingRecoveriesTest {
     void storesOfAnAbandonedRecoveryRebuildThemselves() {
         startCluster(3);
         split.followerNames.forEach(cluster::killNode);
-        declareLost(firstName, split.followerNames);
+        cluster.declareLost(firstName, split.followerNames);
         split.writePages(1);
         assertThat(searchPage().status()).isEqualTo(200);
 
         cluster.killNode(firstName);
         startAndWait(split.followerNames);
-        declareLost(secondName, List.of(firstName));
+        cluster.declareLost(secondName, List.of(firstName));
         String abandonedText = split.textsByWorkspace.get("w0");
         long version = split.writePage("w0");
 
@@ -470,7 +530,7 @@ class CompetingRecoveriesTest {
     private void assertGatewaysWaitUntilFirstNodeIsDeclaredLost() {
         assertGatewaysRefuseRequests();
         cluster.killNode(firstName);
-        declareLost(thirdName, List.of(firstName));
+        cluster.declareLost(thirdName, List.of(firstName));
         split.assertPagesReadable();
         split.writePages(1);
     }
@@ -478,9 +538,9 @@ class CompetingRecoveriesTest {
     /** Afterwards the recovered node reaches only the declared one. */
     private void declareOneOfThreeLost() {
         isolateFirstNode(4);
-        declareLost(firstName, List.of(secondName));
+        cluster.declareLost(firstName, List.of(secondName));
         cluster.healPartitions();
-        blockFirstNode(listOtherNodes().stream()
+        blockFirstNode(split.listOtherNodes().stream()
                 .filter(name -> !name.equals(secondName))
                 .toList());
         cluster.waitFor(Duration.ofSeconds(5));
@@ -489,25 +549,15 @@ class CompetingRecoveriesTest {
     /** Returns the other log nodes, once they have replaced the first. */
     private List<String> isolateFirstNode(int logNodeCount) {
         startCluster(logNodeCount);
-        blockFirstNode(listOtherNodes());
+        blockFirstNode(split.listOtherNodes());
         cluster.waitFor(Duration.ofSeconds(40));
-        return listOtherNodes().stream()
+        return split.listOtherNodes().stream()
                 .filter(cluster.listNodes("log")::contains)
                 .toList();
     }
 
-    private List<String> listOtherNodes() {
-        return Stream.of("log", "text", "metadata", "vector", "gateway")
-                .flatMap(role -> cluster.listNodes(role).stream())
-                .filter(name -> !name.equals(firstName))
-                .toList();
-    }
-
     private void blockFirstNode(List<String> names) {
-        for (String name : names) {
-            cluster.blockLink(firstName, name);
-            cluster.blockLink(name, firstName);
-        }
+        cluster.separateNodes(List.of(firstName), names);
     }
 
     /**
@@ -519,7 +569,7 @@ class CompetingRecoveriesTest {
         cluster.killNode(secondName);
         cluster.destroyNode(thirdName);
         cluster.jumpClock(firstName, Duration.ofHours(recoveryOffsetHours));
-        declareLost(firstName, List.of(secondName, thirdName));
+        cluster.declareLost(firstName, List.of(secondName, thirdName));
         split.writePages(1);
         cluster.killNode(firstName);
         cluster.jumpClock(firstName, Duration.ofHours(returnOffsetHours - recoveryOffsetHours));
@@ -528,7 +578,7 @@ class CompetingRecoveriesTest {
             cluster.listNodes(role).forEach(cluster::startNode);
         }
         cluster.startNode(secondName);
-        declareLost(secondName, List.of(firstName, thirdName));
+        cluster.declareLost(secondName, List.of(firstName, thirdName));
         split.writePages(1);
     }
 
@@ -543,17 +593,5 @@ class CompetingRecoveriesTest {
     private void startAndWait(List<String> names) {
         names.forEach(cluster::startNode);
         cluster.waitFor(Duration.ofSeconds(10));
-    }
-
-    private void declareLost(String calledName, List<String> lostNames) {
-        for (String name : lostNames) {
-            cluster.callNode(
-                    calledName,
-                    ControlMethods.RECOVER_LOST_NODE,
-                    RecoverLostNodeRequest.newBuilder()
-                            .setNode(name)
-                            .setAcceptDataLoss(true)
-                            .build());
-        }
     }
 }

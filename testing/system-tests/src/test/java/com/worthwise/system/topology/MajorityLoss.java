@@ -3,10 +3,8 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.ClusterStatus;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.fault.ClusterOperator;
@@ -52,12 +50,7 @@ public final class MajorityLoss {
             operator.tryStartOperation("splits", new TreeMap<>(Map.of("store", "log", "workspace_id", workspaceId)));
             cluster.waitFor(Duration.ofMillis(random.nextInt(3000)));
         }
-        for (String name : cluster.listNodes("log")) {
-            if (!name.equals(survivorName)) {
-                cluster.blockLink(name, survivorName);
-                cluster.blockLink(survivorName, name);
-            }
-        }
+        cluster.separateNodes(List.of(survivorName), cluster.listNodes("log"));
         cluster.waitFor(Duration.ofMillis(random.nextInt(10_000)));
         lostNames.forEach(cluster::destroyNode);
         if (random.nextBoolean()) {
@@ -104,33 +97,13 @@ public final class MajorityLoss {
 
     /** Returns the merged responses. */
     private RecoverLostNodeResponse declareNodesLost(String calledName, List<String> lostNames) {
-        RecoverLostNodeResponse.Builder merged = RecoverLostNodeResponse.newBuilder();
-        for (int pass = 0; pass < 2; pass++) {
-            for (String name : lostNames) {
-                RecoverLostNodeResponse response = cluster.callNode(
-                        calledName,
-                        ControlMethods.RECOVER_LOST_NODE,
-                        RecoverLostNodeRequest.newBuilder()
-                                .setNode(name)
-                                .setAcceptDataLoss(true)
-                                .build());
-                merged.mergeFrom(response);
-                assertThat(pass == 0 || response.getPendingGroupIdsCount() == 0)
-                        .as("%s", response)
-                        .isTrue();
-            }
-        }
-        return merged.build();
+        RecoverLostNodeResponse first = cluster.declareLost(calledName, lostNames);
+        RecoverLostNodeResponse repeated = cluster.declareLost(calledName, lostNames);
+        assertThat(repeated.getPendingGroupIdsList()).as("%s", repeated).isEmpty();
+        return first.toBuilder().mergeFrom(repeated).build();
     }
 
     private ClusterStatus.Shard getPartition(String workspaceId) {
-        return operator.waitForValue(
-                "the partition of " + workspaceId,
-                ClusterOperator.RECOVERY_TIMEOUT,
-                () -> operator.findStatus(workspaceId).stream()
-                        .flatMap(status -> status.shards().stream())
-                        .filter(shard ->
-                                shard.store().equals("log") && shard.replicas().size() == 3 && shard.leader() != null)
-                        .findFirst());
+        return cluster.waitForPartition(workspaceId, shard -> shard.replicas().size() == 3 && shard.leader() != null);
     }
 }

@@ -7,7 +7,6 @@ import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.consensus.message.FetchLogRequest;
 import com.worthwise.consensus.message.QuarantineRequest;
 import com.worthwise.consensus.replica.ConsensusMethods;
-import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.LogMethods;
 import com.worthwise.protocol.TimelineMethods;
@@ -15,7 +14,6 @@ import com.worthwise.protocol.message.AdoptNodeRequest;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.CreatePartitionReplicaRequest;
 import com.worthwise.protocol.message.PartitionReplacement;
-import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.system.simulation.SimulatedCluster;
@@ -31,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A simulated cluster that starts with one log partition, and the last acknowledged text of one page in each workspace. */
 final class SplitCluster {
@@ -101,6 +100,14 @@ final class SplitCluster {
         return acknowledged;
     }
 
+    /** Returns the nodes of all roles but the partition's first leader. */
+    List<String> listOtherNodes() {
+        return Stream.of("log", "text", "metadata", "vector", "gateway")
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .filter(name -> !name.equals(leaderName))
+                .toList();
+    }
+
     static List<String> listWorkspacesInKeyOrder() {
         return WORKSPACE_IDS.stream()
                 .sorted(Comparator.comparing(Keys::createWorkspaceKey, Keys::compareKeys))
@@ -129,13 +136,7 @@ final class SplitCluster {
     }
 
     RecoverLostNodeResponse recoverWithDataLoss(String calledName, String lostName) {
-        return cluster.callNode(
-                calledName,
-                ControlMethods.RECOVER_LOST_NODE,
-                RecoverLostNodeRequest.newBuilder()
-                        .setNode(lostName)
-                        .setAcceptDataLoss(true)
-                        .build());
+        return cluster.declareLost(calledName, List.of(lostName));
     }
 
     /** A compaction waits for quarantined replicas, so this deletes them first. */

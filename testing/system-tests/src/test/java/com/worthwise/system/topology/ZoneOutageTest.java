@@ -59,12 +59,7 @@ class ZoneOutageTest {
 
     private void isolateNodes(List<String> names) {
         cluster.healPartitions();
-        cluster.listNodes("log").stream()
-                .filter(other -> !names.contains(other))
-                .forEach(other -> names.forEach(name -> {
-                    cluster.blockLink(name, other);
-                    cluster.blockLink(other, name);
-                }));
+        cluster.separateNodes(names, cluster.listNodes("log"));
     }
 
     private void waitForRedundantZones(String... zones) {
