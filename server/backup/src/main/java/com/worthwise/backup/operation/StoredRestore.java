@@ -151,7 +151,8 @@ final class StoredRestore {
                     .restoreCluster();
         }
         if (record.getCheckpoint() == 0) {
-            workspaceRestore = new WorkspaceRestore(scoped, bucket, request, this::recordCheckpoint);
+            workspaceRestore =
+                    new WorkspaceRestore(scoped, bucket, request, this::recordCheckpoint, this::requireRunning);
             return workspaceRestore.restoreWorkspace();
         }
         // Without the overwrite, it continues only while the workspace has a fence.
@@ -159,13 +160,17 @@ final class StoredRestore {
                 .setTimeMillis(record.getCheckpoint())
                 .setOverwrite(false)
                 .build();
-        return new WorkspaceRestore(scoped, bucket, pinned, this::recordCheckpoint).resumeFencedRestore();
+        return new WorkspaceRestore(scoped, bucket, pinned, this::recordCheckpoint, this::requireRunning)
+                .resumeFencedRestore();
     }
 
     private CompletableFuture<?> recordCheckpoint(long checkpoint) {
         record.setCheckpoint(checkpoint);
+        return requireRunning().whenComplete((_, _) -> checkpointStored.complete(true));
+    }
+
+    private CompletableFuture<?> requireRunning() {
         return cluster.retryStep(this::saveRecord).thenAccept(stored -> {
-            checkpointStored.complete(true);
             if (stored.getState() != OperationStatus.State.RUNNING) {
                 throw Tasks.createRejection("the restore has ended: " + stored.getDetail());
             }

@@ -37,10 +37,13 @@ import java.util.function.Supplier;
  * meanwhile can have discarded any of that, so the restore then fails.
  */
 final class WorkspaceRestore {
+    private static final int CONDITIONAL_FENCE_CLUSTER_VERSION = 5;
+
     private final RestoreCluster cluster;
     private final Bucket bucket;
     private final BackupOperationRequest.Restore request;
     private final LongFunction<CompletableFuture<?>> fenceRecorder;
+    private final Supplier<CompletableFuture<?>> runningCheck;
     private final ByteString targetKey;
     private final KeyRange targetRange;
     private final long restoreId;
@@ -52,12 +55,17 @@ final class WorkspaceRestore {
     /** That of the partition when the workspace got its fence. */
     private long recoveryCount;
 
-    /** {@code fenceRecorder} durably stores the time of the restore point, once the workspace has its fence. */
+    /**
+     * @param fenceRecorder durably stores the time of the restore point, once the workspace has its fence
+     * @param runningCheck fails unless this node leads the controller, and that has the restore as running
+     */
     WorkspaceRestore(
             RestoreCluster cluster,
             Bucket bucket,
             BackupOperationRequest.Restore request,
-            LongFunction<CompletableFuture<?>> fenceRecorder) {
+            LongFunction<CompletableFuture<?>> fenceRecorder,
+            Supplier<CompletableFuture<?>> runningCheck) {
+        this.runningCheck = runningCheck;
         this.fenceRecorder = fenceRecorder;
         this.cluster = cluster;
         this.bucket = bucket;
@@ -191,15 +199,7 @@ final class WorkspaceRestore {
                         targetRange,
                         targetKey,
                         cluster.startPhase("loading the vectors", 0.2, 0.4)))
-                .thenCompose(_ -> {
-                    hasRequestedFence = true;
-                    return cluster.applyStep(
-                            targetKey,
-                            RestoreStep.newBuilder()
-                                    .setRestoreId(deletionId)
-                                    .setFenceWorkspace(true)
-                                    .setOverwrite(request.getOverwrite()));
-                })
+                .thenCompose(_ -> takeFence())
                 .thenCompose(fenced -> {
                     recoveryCount = getRecoveryCount(fenced);
                     return fenceRecorder
@@ -217,6 +217,32 @@ final class WorkspaceRestore {
                                         ? ""
                                         : ". Omitted, because they were damaged before the backup: "
                                                 + counts.getLostDocumentCount())));
+    }
+
+    /**
+     * A deposed leader must not fence a workspace that its successor has restored. That restore has either ended before the controller
+     * confirms this one, or it deletes or first writes the workspace after the read, which fails the step.
+     */
+    private CompletableFuture<RestoreStepResponse> takeFence() {
+        return cluster.readPartition(targetKey).thenCompose(partition -> {
+            RestoreStep.Builder fence = RestoreStep.newBuilder()
+                    .setRestoreId(deletionId)
+                    .setFenceWorkspace(true)
+                    .setOverwrite(
+                            request.getOverwrite() && partition.getWorkspace().getLatestVersion() != 0);
+            if (cluster.context()
+                    .getNode()
+                    .environment()
+                    .getDisk()
+                    .getClusterVersion()
+                    .isActive(CONDITIONAL_FENCE_CLUSTER_VERSION)) {
+                fence.setExpectedDeletedVersion(partition.getWorkspace().getDeletedVersion());
+            }
+            return runningCheck.get().thenCompose(_ -> {
+                hasRequestedFence = true;
+                return cluster.applyStep(targetKey, fence);
+            });
+        });
     }
 
     private CompletableFuture<BackupJobStatus> replaceDocuments(ObjectChain chain, boolean targetExists) {

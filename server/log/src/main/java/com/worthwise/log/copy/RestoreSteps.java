@@ -8,6 +8,7 @@ import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.log.rows.PartitionReader;
 import com.worthwise.log.rows.StoredText;
+import com.worthwise.log.rows.WorkspaceDeletions;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.DataBlock;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Applies one {@link RestoreStep}, deterministically. Loaded blocks are in version order, so the applied version follows them
@@ -167,11 +169,16 @@ public final class RestoreSteps {
 
     private void fenceWorkspace(RestoreStep step) {
         requireValid(!state.getLoading(), "the whole partition is being restored");
+        Supplier<WorkspaceRow> workspace = () -> new PartitionReader(database).readWorkspace(step.getKey());
         if (!step.getOverwrite()
                 && findFenceId(state, step.getKey()) == 0
-                && new PartitionReader(database).readWorkspace(step.getKey()).getLatestVersion() != 0) {
+                && workspace.get().getLatestVersion() != 0) {
             throw createOverwriteRejection(step.getKey());
         }
+        requireValid(
+                !step.hasExpectedDeletedVersion()
+                        || step.getExpectedDeletedVersion() == WorkspaceDeletions.getPublicVersion(workspace.get()),
+                "the workspace was deleted or restored while this restore took its fence, so repeat the restore");
         retainFences(key -> !key.equals(step.getKey()));
         state.addFencesBuilder().setWorkspaceKey(step.getKey()).setRestoreId(step.getRestoreId());
     }
