@@ -260,7 +260,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt data or had a disk error"
           description: >-
-            The replica is rebuilt automatically. Check the kernel log, and replace the disk if the error recurs.
+            The replica is repaired automatically from any intact copy. Check the kernel log, and replace the disk if the error recurs.
+      - alert: WorthwiseDocumentsDamaged
+        expr: max(worthwise_problems{kind="documents_damaged"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Some documents have no intact copy"
+          description: >-
+            They get 500 document_damaged, and searches can omit them. worthwise export names them. Put or delete each,
+            as docs/recovery.md describes. Empty no data directory.
       - alert: WorthwiseStoresDiffer
         expr: increase(worthwise_control_verification_differences_total[1h]) > 0
         labels: { severity: critical }

@@ -459,27 +459,18 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `QueryEmbedderLoadTest.floodAtARateLimited*` | It [passes](bugs/flood-uses-up-the-embedders-rate-limit.md), and also requires that the flood gets 429 and some service | Stricter: the workload and the former assertion are unchanged. Read by a second reader (a model) |
 | `WriteSimulationTest.sinksRedeliveryDoesNotUndoAnOverwritingRestore` | It sends the sink's [new field](bugs/client-resend-undoes-an-overwriting-restore.md#the-sink), has four more cases, and passes. `SinkTaskTest` repeats it with the real task | Stricter: the former case is the first of five, with the field that the sink now sends, and the status is checked too. Read by a second reader (a model) |
 | `QueryEmbedderLoadTest.floodAtARateLimited*` | It runs for 70 s instead of 20, with two more servers, and no longer exempts the first 10 s. The flood's minimum is the same for each second | Stricter: all 700 queries must succeed, and 1,400 in 70 s equals the former 400 in 20 s. Read by a second reader (a model) |
-| `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The old assertion never held, and asked for more than the [documented limit](bugs/long-query-is-cut-silently.md). The new one checks both sides of that limit. The term is still ignored. Read by a second reader (a model) |
+| `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The old assertion never held, and asked for more than the [documented limit](bugs/long-query-is-cut-silently.md). The new one checks both sides of that limit. **Weaker** in one point: the term is still ignored, and no test asks for its hit any more. Read by a second reader (a model) |
 | `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter: the former inputs remain, and the first also covers every such letter, the second a spilled backlog and the follower. Read by a second reader (a model) |
 | `DebeziumFormatsTest.notANumberDoesNotBecomeZero` | It reads with the [example's converter](bugs/sink-attribute-types.md), requires the exact value for three numbers and two types, and passes | Stricter for that converter. No test covers the standard one any more, which still reads 0. Read by a second reader (a model) |
 | `SinkTaskTest.replayDoesNotCrossAReopening` | It also replays a restricted record, and requires that this leaves no tombstone and narrows no later put | Stricter: the former record remains, and no record may exist at all. Read by a second reader (a model) |
 | `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same. Stricter than with 30 MiB alone, but **not the original workload**: 27 MiB without the merge is still untested, and by its author fails with three of four seeds. Read by a second reader (a model) |
-| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated by an intended change: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md). As strict for every other object, and for the verification. Read by a second reader (a model) |
+| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated by an intended change: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md). As strict for every other object, and for the verification. `RestoreGuardsSimulationTest` checks the change. Read by a second reader (a model) |
 | `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: the moved code is the same, the old mode draws the same random numbers, and an absent page still fails its check. Read by a second reader (a model) |
-| `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Read by a second reader (a model) |
+| `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Read by a second reader (a model), who did not repeat the 200 seeds |
 | `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict: only the setting was added. Read by a second reader (a model) |
-| `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter: whole pages, 28 answers instead of 21, and the same bound on scores. Read by a second reader (a model) |
+| `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter: whole pages, 28 answers instead of 21, and the same bound on scores. Its reference follows the product's division, so it accepts a needless one. Read by a second reader (a model) |
 | The object store contract | SeaweedFS gets 8 writers in 10 rounds again, instead of one round | The original workload is restored. A writer that times out still reads the object back, as the system does |
 | `RandomFaultTest`, `RandomFaultsSimulationTest`, `DeltaFaultsSimulationTest` | The seeds with a busy schedule also run their former idle one | The original workload is restored, and the busy one remains |
-| `QueryEmbedderLoadTest.floodAtARateLimited*` | It runs for 70 s instead of 20, with two more servers, and no longer exempts the first 10 s. The flood's minimum is the same for each second | Stricter. A second reader (a model) agrees, by reading. It also refills the quota for the last 3 s, as the next window would |
-| `AnalysisTest.matchesTheLastTermOfALongQuery`, which was expected to fail | Replaced by `KeywordSearchApiTest.searchThatIgnoresTermsIsPartial` | The term is still ignored, and the response [says so](bugs/long-query-is-cut-silently.md). A second reader (a model) read it. **Weaker** in one point: no test asks for the hit of an ignored term any more |
-| `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter. A second reader (a model) agrees, by reading. The former word is now a row of the table, and the backlog's workload is unchanged |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same. A second reader (a model) read it. Stricter than the last change, and still **weaker** than the release's test, which had 27 MiB without a merge |
-| `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md), which `RestoreGuardsSimulationTest` checks. A second reader (a model) agrees, by reading. Every other object must still fail the restore. The test finds the list only by its size |
-| `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: its own workload, seeds and assertions are unchanged. A second reader (a model) agrees, by reading. Without that mode, the traffic draws the same random numbers, and an absent page still fails the check |
-| `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. A second reader (a model) agrees, by reading. The damage, the seeds and the assertions are the same. The reader did not repeat the 200 seeds |
-| `ModelCheckingEmbedderTest.checksQueriesAfterTheInterval*` | It sets the interval that was the default. A new test covers the [new default](bugs/unchecked-vectors-of-another-model.md) | As strict. A second reader (a model) agrees, by reading. No assertion changed |
-| `RealReembeddingTest`, `PendingChunksTest.discardsResult*` | The first uses whole pages again, with the sums of their parts as its reference, and requires 28 answers. The second has the default coalescing again | Stricter. A second reader (a model) agrees, by reading. The tolerance is the same. Its reference follows the product's division, so it accepts a needless one |
 | `DeltaFaultsSimulationTest.keepsEveryPromiseDuringConstantErasure` | The test is unchanged, but its counter of rebuilds omits the [copies that start again](bugs/slow-copy-misses-erasure.md) before a deadline | Those are new, have never served, and would raise the alert for damage. Every rebuild that the counter had before still counts, also the deletion of a replica that lacks disk space. As strict. Read by a second reader (a model) |
 | `AdmissionControlTest.threeTimesTheCapacity*` | It requires a p99 of 200 ms again, instead of a p95 of 200 and a p99 of 400, and an even share for each gateway. The model now has the controller's heartbeats | Stricter, by a second reader (a model): the old limits allowed twice the p99, the load and the other assertions are the same, and each gateway must serve more than three quarters of an even share |
 | `AdmissionControlTest.overloadThatMakesEveryWorkspaceBusy*` | Its case of 24 workspaces is expected to fail, with unchanged limits | It had passed only because of [another bug](bugs/slow-requests-in-an-overload.md#open), by its author. **Weaker**, by a second reader (a model): the old test was right, and the system fails it. Both assertions are inside the expected failure, so nothing guards the throughput or the latency of 24 workspaces. The case of 60 is unchanged, as `overloadFromSixtyWorkspaces*` |

@@ -53,8 +53,6 @@ been shown are in the [README](../README.md#known-issues).
 
 Independent testers (models) left these without a script.
 
-- `verify` is clean while pages get 500 `document_damaged`, because the stores then agree with the log: 41 of 108 pages, on real processes. Only `export` lists them.
-  It was left, because `verify` promises only that comparison.
 - A backward clock step about as long as an earlier outage shifts `restore --at`, by reading. It is left because the manifests are then the same as after a restart with a wrong clock and its correction, where the shift is right.
 - `backup verify` skips `witness/`.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.

@@ -13,6 +13,8 @@ import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Overwrites;
 import com.worthwise.protocol.backup.BackupJournals;
 import com.worthwise.protocol.message.KeyRange;
+import com.worthwise.protocol.message.NodeProblem;
+import com.worthwise.routing.health.ProblemKind;
 import com.worthwise.routing.tenant.WorkspaceMeter;
 import com.worthwise.runtime.NodeEnvironment;
 import com.worthwise.runtime.Throttle;
@@ -22,6 +24,7 @@ import com.worthwise.runtime.settings.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -131,6 +134,15 @@ final class LogContext {
 
     boolean hasLateFollower() {
         return openReplicas.stream().anyMatch(PartitionReplica::hasLateFollower);
+    }
+
+    Optional<NodeProblem> findLostDocuments() {
+        return openReplicas.stream()
+                .filter(PartitionReplica::hasLostDocuments)
+                .map(replica -> replica.getGroup().getGroupId())
+                .min(Long::compare)
+                .map(partitionId -> ProblemKind.DOCUMENTS_DAMAGED.createNodeProblem("log partition " + partitionId
+                        + " has documents without an intact copy, which `worthwise export` names"));
     }
 
     long getFeedCacheBytesPerReplica() {

@@ -143,6 +143,7 @@ public final class LogService implements RoleService {
         nodeContext.controllerLink().addParticipant(reconciler);
         nodeContext.controllerLink().addParticipant(leaderDelays);
         nodeContext.controllerLink().addParticipant(replacementGuard);
+        nodeContext.problems().addSource(context::findLostDocuments);
         nodeContext.controllerLink().addParticipant(new ControllerLink.Participant() {
             @Override
             public void handleHeartbeatResponse(HeartbeatResponse response) {

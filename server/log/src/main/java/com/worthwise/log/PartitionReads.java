@@ -9,6 +9,7 @@ import com.worthwise.log.feed.StateWaiters;
 import com.worthwise.log.feed.TailReader;
 import com.worthwise.log.query.ListingQueries;
 import com.worthwise.log.query.PartitionQueries;
+import com.worthwise.log.repair.LostDocumentFinder;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.rows.AppliedState;
 import com.worthwise.log.rows.DamagedTextException;
@@ -71,6 +72,7 @@ final class PartitionReads {
     private final StateWaiters waiters;
     private final LogClock logClock;
     private final TextRepair textRepair;
+    private final LostDocumentFinder lostDocuments;
     private final AtomicInteger runningReadCount = new AtomicInteger();
 
     /** Stands in for the creation time of a workspace whose row has none. It is read once. */
@@ -83,7 +85,9 @@ final class PartitionReads {
             ChangeTail tail,
             StateWaiters waiters,
             LogClock logClock,
-            TextRepair textRepair) {
+            TextRepair textRepair,
+            LostDocumentFinder lostDocuments) {
+        this.lostDocuments = lostDocuments;
         this.textRepair = textRepair;
         this.context = context;
         this.group = group;
@@ -135,6 +139,9 @@ final class PartitionReads {
         ByteString key = request.getDocumentKey();
         return readLinearizably(key, reader -> {
             GetDocumentResponse response = PartitionQueries.getDocument(reader, key);
+            if (response.getLost()) {
+                lostDocuments.offerLostKey(key);
+            }
             long requiredBytes = HeapSizes.estimateBytes(response.getDocument());
             return request.getMaxBytes() == 0 || requiredBytes <= request.getMaxBytes()
                     ? response
@@ -271,10 +278,11 @@ final class PartitionReads {
     }
 
     CompletableFuture<ScanDocumentsResponse> scanDocuments(ScanDocumentsRequest request) {
-        return readAtVersion(
-                request.getMinVersion(),
-                applied -> applied.requireRange(request.getRange()),
-                reader -> PartitionQueries.scanDocuments(reader, request));
+        return readAtVersion(request.getMinVersion(), applied -> applied.requireRange(request.getRange()), reader -> {
+            ScanDocumentsResponse response = PartitionQueries.scanDocuments(reader, request);
+            response.getLostDocumentKeysList().stream().limit(1).forEach(lostDocuments::offerLostKey);
+            return response;
+        });
     }
 
     private GetPartitionResponse createPartitionResponse() {

@@ -17,6 +17,7 @@ import com.worthwise.log.message.PositionRow;
 import com.worthwise.log.message.RepairQuery;
 import com.worthwise.log.message.WriteOutcomes;
 import com.worthwise.log.repair.CopyRepair;
+import com.worthwise.log.repair.LostDocumentFinder;
 import com.worthwise.log.repair.TextRepair;
 import com.worthwise.log.repair.TextStoreCopies;
 import com.worthwise.log.rows.AppliedState;
@@ -78,6 +79,7 @@ final class PartitionReplica implements StateMachine {
     private final VersionMapWriter versionMapWriter;
     private final PartitionEraser eraser;
     private final TextRepair textRepair;
+    private final LostDocumentFinder lostDocuments;
     private final PartitionBackup backup;
     private volatile @Nullable LeaderWriter writer;
     private volatile long sizeBytes;
@@ -92,6 +94,7 @@ final class PartitionReplica implements StateMachine {
     private long backlogVersion;
     private @Nullable VersionMapLoader versionMapLoader;
     private boolean repairUnflushed;
+    private boolean lostDocumentStepRunning;
 
     PartitionReplica(LogContext context, RaftGroup group, Database database) {
         this.context = context;
@@ -105,7 +108,8 @@ final class PartitionReplica implements StateMachine {
         logClock.observePosition(state.getApplied().position());
         waiters = new StateWaiters(context.getEnvironment(), state::getApplied);
         textRepair = new TextRepair(group, database, state, addTextStores(group), this::handleRepair);
-        reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair);
+        lostDocuments = new LostDocumentFinder(state);
+        reads = new PartitionReads(context, group, state, tail, waiters, logClock, textRepair, lostDocuments);
         backup = new PartitionBackup(this, database, state, textRepair, context);
         purger = new RowPurger(
                 database, versionMap, compaction -> context.submitCompaction(() -> runOnDatabase(compaction)));
@@ -154,6 +158,10 @@ final class PartitionReplica implements StateMachine {
     /** Returns true if the leader's last command said that a store replica is behind. */
     boolean hasLateFollower() {
         return lateFollower;
+    }
+
+    boolean hasLostDocuments() {
+        return lostDocuments.hasLostDocuments();
     }
 
     long getVersionMapBytes() {
@@ -445,10 +453,35 @@ final class PartitionReplica implements StateMachine {
             context.getEnvironment().getBackgroundExecutor().execute(() -> runOnDatabase(database::flush));
         }
         runOnDatabase(versionMapWriter::runStep);
+        startLostDocumentStep();
         runOnDatabase(() -> sizeBytes = database.getSizeBytes());
         LeaderWriter current = writer;
         if (current != null) {
             current.runPeriodicTasks();
+        }
+    }
+
+    private void startLostDocumentStep() {
+        if (lostDocumentStepRunning || !group.isServing() || !lostDocuments.hasWork()) {
+            return;
+        }
+        lostDocumentStepRunning = true;
+        Futures.handleOnLoop(
+                CompletableFuture.runAsync(lostDocuments::runStep, context.getBacklogExecutor()),
+                group.getEventLoop(),
+                _ -> lostDocumentStepRunning = false,
+                failure -> {
+                    lostDocumentStepRunning = false;
+                    handleScanFailure(failure);
+                });
+    }
+
+    /** An {@link RpcException} only means that the rows are not readable now. */
+    private void handleScanFailure(Throwable failure) {
+        if (failure instanceof DiskException diskFailure) {
+            group.reportDiskFailure(diskFailure);
+        } else if (!(failure instanceof RpcException)) {
+            throw new IllegalStateException(failure);
         }
     }
 
@@ -470,13 +503,7 @@ final class PartitionReplica implements StateMachine {
                                 scheduleLoadStep(loader);
                             }
                         },
-                        failure -> {
-                            if (failure instanceof DiskException diskFailure) {
-                                group.reportDiskFailure(diskFailure);
-                            } else if (!(failure instanceof RpcException)) {
-                                throw new IllegalStateException(failure);
-                            }
-                        }));
+                        this::handleScanFailure));
     }
 
     private void schedulePurge() {

@@ -51,6 +51,9 @@ final class VerificationOperation extends SweepOperation {
     /** For each partition, a version that it had after the operation began. */
     private final Map<Long, Long> minVersions = new HashMap<>();
 
+    /** By the start key of a visit, so that a repeated visit counts once. */
+    private final Map<ByteString, Integer> lostDocumentCounts = new HashMap<>();
+
     VerificationOperation(ClusterObserver cluster, OperationRecord record) {
         super(cluster, record);
     }
@@ -88,9 +91,15 @@ final class VerificationOperation extends SweepOperation {
         record.getStatusBuilder().setVerification(addCounts(record.getStatus().getVerification(), counts));
     }
 
+    /** The stored format has no count of lost documents, so a leader that continues the operation reports them as missing. */
     @Override
     OperationRecord createDurableRecord() {
-        return VerificationRecords.removeDocumentIds(record.build());
+        OperationRecord.Builder durable = record.clone();
+        if (isRunning() && !lostDocumentCounts.isEmpty()) {
+            VerificationCounts.Builder counts = durable.getStatusBuilder().getVerificationBuilder();
+            counts.setMissingCount(counts.getMissingCount() + countLostDocuments());
+        }
+        return VerificationRecords.removeDocumentIds(durable.build());
     }
 
     @Override
@@ -107,6 +116,16 @@ final class VerificationOperation extends SweepOperation {
         }
         VerificationCounts counts = record.getStatus().getVerification();
         long differenceCount = counts.getMissingCount() + counts.getOrphanedCount() + counts.getMismatchedCount();
+        String differences = differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
+                + String.join("; ", getProgress().getFindingsList());
+        if (!lostDocumentCounts.isEmpty()) {
+            finishOperation(
+                    OperationStatus.State.FAILED,
+                    countLostDocuments() + " documents have no intact copy and get 500 document_damaged."
+                            + " `worthwise export` names them. Put or delete each"
+                            + (differenceCount == 0 ? "" : ". There are also " + differences));
+            return;
+        }
         finishOperation(
                 OperationStatus.State.SUCCEEDED,
                 differenceCount == 0
@@ -119,8 +138,13 @@ final class VerificationOperation extends SweepOperation {
                                         ? ""
                                         : ". The replicas of removed nodes were not compared, and need new nodes: "
                                                 + String.join(", ", removedAddresses))
-                        : differenceCount + " differences" + VerificationRecords.EXAMPLES_PREFIX
-                                + String.join("; ", getProgress().getFindingsList()));
+                        : differences);
+    }
+
+    private long countLostDocuments() {
+        return lostDocumentCounts.values().stream()
+                .mapToLong(Integer::longValue)
+                .sum();
     }
 
     /** Omits the replicas of removed nodes if every node with the shard's role already has one, because no repair can then start. */
@@ -213,6 +237,10 @@ final class VerificationOperation extends SweepOperation {
                             exception.getStatus(), "cannot verify " + replicaName + ": " + exception.getMessage());
                 })
                 .thenApply(response -> {
+                    // Only the scans of the text store read the texts.
+                    if (first && shard.getStore() == Role.TEXT && response.getLostDocumentCount() > 0) {
+                        lostDocumentCounts.put(range.getStartKey(), response.getLostDocumentCount());
+                    }
                     // Documents and chunks are counted once, and differences once for each replica.
                     VerificationCounts.Builder counts = response.getCounts().toBuilder();
                     if (!first || shard.getStore() != Role.METADATA) {

@@ -98,6 +98,9 @@ public final class PartitionQueries {
                     DocumentRow row = LogTables.decodeDocument(value);
                     if (row.getVersion() > workspace.getDeletedVersion()) {
                         change = reader.readChange(key, row, request.getIncludeText());
+                        if (Changes.isLost(row, change)) {
+                            response.addLostDocumentKeys(key);
+                        }
                     }
                 }
                 if (change != null) {

@@ -16,6 +16,8 @@
  *       then counts as deleted.
  * </ul>
  *
+ * <p>{@link LostDocumentFinder} keeps such documents among the cluster's problems until they are replaced or deleted.
+ *
  * <h2>Copies in the text stores</h2>
  *
  * <p>If no member can read a document, {@link TextStoreCopies} asks the replicas of its text shard, which supply all of

@@ -41,6 +41,7 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class PartitionState {
     private final Listener listener;
     private final VersionMap versionMap;
     private final LargestWorkspaces largestWorkspaces = new LargestWorkspaces(this);
+    private final AtomicLong lossCount = new AtomicLong();
     private volatile AppliedState applied;
     private volatile boolean hasLostTexts;
     private CatchUpProgress copyProgress = new CatchUpProgress();
@@ -259,6 +261,7 @@ public final class PartitionState {
         }
         writeBatch(database, batch, position);
         if (loadEnded) {
+            loadLossMarks();
             versionMap.resetState(position.getAppliedVersion());
         }
         publishState(position, partition);
@@ -380,6 +383,16 @@ public final class PartitionState {
         batch.put(LogTables.CONTROL, LogTables.encodeLostTextKey(row.getTextVersion()), new byte[0]);
         hasLostTexts = true;
         database.write(batch);
+        countLoss();
+    }
+
+    /** Changes whenever the rows can have gained a document without an intact copy. It is 0 if no loss was ever marked. */
+    public long getLossCount() {
+        return lossCount.get();
+    }
+
+    public void countLoss() {
+        lossCount.incrementAndGet();
     }
 
     /** Returns the stored value of a document or workspace row, empty for an absent one. */
@@ -460,11 +473,18 @@ public final class PartitionState {
         rangeCheck.accept(after);
     }
 
-    private AppliedState loadAppliedState(long copyBatchCount) {
+    private void loadLossMarks() {
         try (DatabaseReader.Cursor lostTexts = database.openCursor(
                 LogTables.CONTROL, LogTables.encodeLostTextKey(0), LogTables.encodeLostTextKey(Long.MAX_VALUE))) {
             hasLostTexts = lostTexts.advance();
         }
+        if (hasLostTexts) {
+            countLoss();
+        }
+    }
+
+    private AppliedState loadAppliedState(long copyBatchCount) {
+        loadLossMarks();
         PartitionReader reader = new PartitionReader(database);
         AppliedState loaded = new AppliedState(
                 reader.readPosition(),

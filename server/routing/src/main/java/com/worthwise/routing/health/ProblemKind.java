@@ -11,6 +11,7 @@ public enum ProblemKind {
     SHARD_UNAVAILABLE(true, "Ranges unavailable"),
     RESTORE_INCOMPLETE(true, "Restore incomplete"),
     TIMELINE_CONFLICT(true, "Timeline conflict"),
+    DOCUMENTS_DAMAGED(true, "Documents damaged"),
     NODE_DOWN(false, "Degraded"),
     REDUNDANCY_REDUCED(false, "Degraded"),
     STATE_UNKNOWN(false, "Partly unknown"),

@@ -69,7 +69,8 @@ final class RowVerifier {
                 database.getRangeTables().subList(1, database.getRangeTables().size())) {
             findOrphanedDetails(table, scannedRange);
         }
-        VerifyReplicaResponse.Builder response = report.toResponse();
+        VerifyReplicaResponse.Builder response =
+                report.toResponse().setLostDocumentCount(scan.getLostDocumentKeysCount());
         if (scan.hasNextKey()) {
             response.setNextKey(scan.getNextKey());
         }

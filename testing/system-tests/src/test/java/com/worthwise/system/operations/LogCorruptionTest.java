@@ -175,6 +175,7 @@ final class LogCorruptionTest {
         cluster.startCluster();
 
         checkDocuments(Set.of(5, 6, 7));
+        checkDamageIsReported(3);
         CommandResult export = CommandResult.runOnCluster(cluster, "export", "--workspace", workspaceId);
         assertThat(export.output())
                 .hasLineCount(DOCUMENT_COUNT - 1)
@@ -197,6 +198,7 @@ final class LogCorruptionTest {
                         .map(hit -> hit.documentId())
                         .distinct())
                 .hasSize(DOCUMENT_COUNT - 1);
+        checkNoDamageIsReported();
     }
 
     @Test
@@ -213,6 +215,7 @@ final class LogCorruptionTest {
                 IntStream.range(0, DOCUMENT_COUNT).filter(this::isLost).boxed().collect(Collectors.toSet());
         assertThat(lostIndexes).contains(damagedIndex).hasSizeLessThan(DOCUMENT_COUNT / 8);
         checkDocuments(lostIndexes);
+        checkDamageIsReported(lostIndexes.size());
         assertThatThrownBy(() -> putDocument(damagedIndex)).hasMessageContaining("import --overwrite");
         client.restoreRecords(
                 lostIndexes.stream()
@@ -221,6 +224,7 @@ final class LogCorruptionTest {
                         .toList(),
                 true);
         checkDocuments(Set.of());
+        checkNoDamageIsReported();
     }
 
     @Test
@@ -245,6 +249,26 @@ final class LogCorruptionTest {
         Document restored = client.getDocument(workspaceId, "d" + damagedIndex).orElseThrow();
         assertThat(restored.readers()).containsExactly("ann");
         assertThat(restored.version()).isEqualTo(version);
+    }
+
+    /** The status must report it after a restart, before any request has read a damaged document. */
+    private void checkDamageIsReported(int damagedCount) {
+        CommandResult verification = CommandResult.runOnCluster(cluster, "verify", "--workspace", workspaceId);
+        assertThat(verification.output()).contains("failed: " + damagedCount + " documents have no intact copy");
+        assertThat(verification.exitCode()).isEqualTo(1);
+        cluster.stopCluster();
+        cluster.startCluster();
+        assertThat(Polling.waitUntil(TIMEOUT, this::isDamageInStatus)).isTrue();
+    }
+
+    private void checkNoDamageIsReported() {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> !isDamageInStatus())).isTrue();
+        CommandResult verification = CommandResult.runOnCluster(cluster, "verify", "--workspace", workspaceId);
+        assertThat(verification.exitCode()).as(verification.output()).isZero();
+    }
+
+    private boolean isDamageInStatus() {
+        return CommandResult.runOnCluster(cluster, "status").output().contains("documents_damaged: ");
     }
 
     /** The stores then have no copy to offer, and must read every text from the log. */

@@ -129,6 +129,7 @@ final class OutageTest {
         "shard_unavailable, WorthwiseShardUnavailable",
         "restore_incomplete, WorthwiseRestoreIncomplete",
         "timeline_conflict, WorthwiseTimelineConflict",
+        "documents_damaged, WorthwiseDocumentsDamaged",
         "node_down, WorthwiseNodeSilent",
         "state_unknown, WorthwiseNodeSilent",
         "redundancy_reduced, WorthwiseRedundancyReduced",

@@ -131,7 +131,10 @@ public abstract class OperationCommand extends ClientCommand {
         }
     }
 
-    @Command(name = "verify", description = "Compare every store replica with the log. Exits with 1 on any difference.")
+    @Command(
+            name = "verify",
+            description =
+                    "Compare every store replica with the log. Exits with 1 on any difference or damaged document.")
     public static final class Verify extends OperationCommand {
         @Option(
                 names = {"-w", "--workspace"},
