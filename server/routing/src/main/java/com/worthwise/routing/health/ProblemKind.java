@@ -54,7 +54,7 @@ public enum ProblemKind {
         return NodeProblem.newBuilder().setKind(formatName()).setDetail(detail).build();
     }
 
-    String getSummary() {
+    public String getSummary() {
         return summary;
     }
 }

@@ -2,7 +2,6 @@ package com.worthwise.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.security.auth.module.UnixSystem;
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.ApiKey;
 import com.worthwise.client.model.ClusterStatus;
@@ -14,13 +13,10 @@ import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
-import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -37,11 +33,9 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
-/** Uses the console in headless Chromium. {@code chromium} and {@code chromedriver} must be on the PATH. */
+/** Uses the console in headless Chromium. */
 @Timeout(600)
 final class ConsoleTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -56,29 +50,7 @@ final class ConsoleTest {
     @BeforeAll
     static void startClusterAndBrowser(@TempDir Path directory) throws IOException {
         backupDirectory = BackupOutage.createDirectory(directory);
-        ChromeOptions options = new ChromeOptions()
-                .setBinary(findExecutable("chromium"))
-                .addArguments(
-                        "--headless",
-                        "--window-size=1440,1000",
-                        "--disable-gpu",
-                        "--disable-quic",
-                        "--disable-dev-shm-usage",
-                        "--no-first-run",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--disable-sync",
-                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-        options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "ALL"));
-        if (new UnixSystem().getUid() == 0) {
-            // Chromium refuses to start its sandbox as root.
-            options.addArguments("--no-sandbox");
-        }
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(findExecutable("chromedriver"))
-                        .build(),
-                options);
+        browser = ConsoleBrowser.startBrowser();
         temporary = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=3")
                 .withSetting("backlog.max_chunks_per_workspace", "12")
                 .withSetting("backup.url", backupDirectory.toUri().toString()));
@@ -676,10 +648,8 @@ final class ConsoleTest {
         return browser.findElement(By.cssSelector(selector));
     }
 
-    /** Finds and reads the element in one step, because a poll can replace elements. */
     private static String readText(String selector) {
-        return (String)
-                browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);
+        return ConsoleBrowser.readText(browser, selector);
     }
 
     private static void waitForText(String selector, Predicate<String> condition) {
@@ -693,15 +663,5 @@ final class ConsoleTest {
     private static void assertNoBrowserErrors() {
         assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                 .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
-    }
-
-    private static File findExecutable(String name) {
-        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> Path.of(directory, name))
-                .filter(Files::isExecutable)
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException(
-                        name + " is not on the PATH: install the packages chromium and chromium-driver"))
-                .toFile();
     }
 }

@@ -1,5 +1,8 @@
 package com.worthwise.system.operations;
 
+import static com.worthwise.system.operations.FileDamage.findOffset;
+import static com.worthwise.system.operations.FileDamage.flipBit;
+import static com.worthwise.system.operations.FileDamage.listFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,16 +22,11 @@ import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.PageText;
 import com.worthwise.system.cli.CommandResult;
-import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -375,43 +373,5 @@ final class LogCorruptionTest {
 
     private static Path getStateDirectory(ClusterFile.Node node) {
         return Path.of(node.dataDir(), "raft/state");
-    }
-
-    /** Flips a bit in the middle of {@code content}, in each file below {@code directory} that has it. */
-    private static void flipBit(Path directory, ByteString content) {
-        List<Path> files = listFiles(directory).stream()
-                .filter(file -> findOffset(file, content) >= 0)
-                .toList();
-        assertThat(files).isNotEmpty();
-        for (Path file : files) {
-            try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
-                output.seek(findOffset(file, content) + content.size() / 2);
-                output.write(content.byteAt(content.size() / 2) ^ 4);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-    }
-
-    private static int findOffset(Path file, ByteString content) {
-        try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1)
-                    .indexOf(content.toString(StandardCharsets.ISO_8859_1));
-        } catch (NoSuchFileException _) {
-            return -1;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Uses {@link File}, whose methods tolerate a concurrent deletion. */
-    private static List<Path> listFiles(Path path) {
-        File[] children = path.toFile().listFiles();
-        if (children == null) {
-            return Files.isRegularFile(path) ? List.of(path) : List.of();
-        }
-        return Arrays.stream(children)
-                .flatMap(child -> listFiles(child.toPath()).stream())
-                .toList();
     }
 }

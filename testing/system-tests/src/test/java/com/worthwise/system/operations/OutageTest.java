@@ -1,26 +1,36 @@
 package com.worthwise.system.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.ClusterStatus;
 import com.worthwise.client.model.DocumentWrite;
+import com.worthwise.client.model.SearchRequest;
+import com.worthwise.client.model.WorkspaceLimits;
 import com.worthwise.launcher.ClusterFile;
 import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.protocol.text.PageText;
 import com.worthwise.routing.health.ProblemKind;
 import com.worthwise.system.cli.CommandResult;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,12 +40,16 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
 
-/** Causes outages of real processes, and checks {@code status}, the metrics and the alerts that promtool derives from them. */
+/** Causes outages of real processes, and checks {@code status}, the console, the metrics and the alerts that promtool derives from them. */
 @EnabledIfEnvironmentVariable(named = AlertRules.PROMTOOL_VARIABLE, matches = ".+")
 @Timeout(600)
 final class OutageTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String PAGE_TEXT = "The quarterly figures of the northern office are 4711 and 2027.";
 
     @TempDir
     private static Path directory;
@@ -44,6 +58,7 @@ final class OutageTest {
     private static TemporaryCluster temporary;
     private static LocalCluster cluster;
     private static WorthwiseClient client;
+    private static ChromeDriver browser;
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -53,31 +68,38 @@ final class OutageTest {
                 .withSetting("backup.interval", "1s"));
         cluster = temporary.getCluster();
         client = cluster.createClient();
+        browser = ConsoleBrowser.startBrowser();
     }
 
     @AfterAll
     static void stopCluster() {
         client.close();
         temporary.close();
+        browser.quit();
     }
 
     @BeforeEach
     void waitUntilHealthy() {
         cluster.startCluster();
-        waitUntil("a healthy status", () -> runStatus().endsWith("Healthy: no problem is reported."));
+        waitUntil(cluster, "a healthy status", () -> runStatus(cluster).endsWith("Healthy: no problem is reported."));
     }
 
     @Test
     void lostMajorityIsAnOutageOfThePartitions() throws Exception {
         List.of("node-2", "node-3").forEach(cluster::killNode);
 
-        Map<String, String> scrapes = waitForMetric(ProblemKind.PARTITION_UNAVAILABLE);
+        Map<String, String> scrapes = waitForMetric(cluster, ProblemKind.PARTITION_UNAVAILABLE);
 
         assertThat(scrapes.get("node-1")).containsPattern("(?m)^worthwise_control_partitions_leaderless [1-9]");
-        waitUntil("a node that is not ready", () -> scrapeNodes().get("node-1").contains("worthwise_node_ready 0"));
+        waitUntil(
+                cluster,
+                "a node that is not ready",
+                () -> scrapeNodes(cluster).get("node-1").contains("worthwise_node_ready 0"));
         HttpResponse<String> status = sendRequest("GET", "/v1/admin/cluster", "");
         assertThat(status.statusCode()).isEqualTo(503);
         assertThat(status.body()).contains("so their requests fail", "partition_unavailable");
+        assertThat(runStatus(cluster)).contains("so their requests fail").doesNotContain("Healthy");
+        waitForConsole(cluster, "so their requests fail");
         assertThat(AlertRules.listFiringAlerts(scrapes, 1, directory)).contains("WorthwisePartitionLeaderless");
     }
 
@@ -85,10 +107,10 @@ final class OutageTest {
     void oneLostNodeIsNoOutage() throws Exception {
         cluster.killNode("node-3");
 
-        Map<String, String> scrapes = waitForProblem(ProblemKind.NODE_DOWN, "node node-3 is down");
-
-        assertThat(AlertRules.listFiringAlerts(scrapes, 2, directory)).contains("WorthwiseNodeDown");
+        assertThat(listAlerts(cluster, ProblemKind.NODE_DOWN, "node node-3 is down", 2))
+                .contains("WorthwiseNodeDown");
         waitUntil(
+                cluster,
                 "only the problems of a lost node",
                 () -> client.getAdmin().getClusterStatus(null).problems().stream()
                         .map(ClusterStatus.ClusterProblem::kind)
@@ -101,25 +123,139 @@ final class OutageTest {
         cluster.stopNode(LocalCluster.EMBEDDER_NAME);
         client.putDocument("w", "pending", DocumentWrite.ofText("waits for the embedder"));
 
-        Map<String, String> scrapes = waitForProblem(ProblemKind.EMBEDDER_FAILING, "the embedder calls of node");
-
-        assertThat(AlertRules.listFiringAlerts(scrapes, 2, directory)).contains("WorthwiseEmbedderDown");
+        assertThat(listAlerts(cluster, ProblemKind.EMBEDDER_FAILING, "the embedder calls of node", 2))
+                .contains("WorthwiseEmbedderDown");
+        assertThat(listAlerts(cluster, ProblemKind.STORE_LAGGING, "vector shard ", 10))
+                .contains("WorthwiseStoreLagging");
     }
 
     @Test
     void failingBackupIsNamedAlsoByTheNextLeader() throws Exception {
         try (BackupOutage _ = new BackupOutage(backupDirectory)) {
             client.putDocument("w", "unprotected", DocumentWrite.ofText("not in the backup"));
-            waitForProblem(ProblemKind.BACKUP_FAILING, "node ");
+            waitForProblem(cluster, ProblemKind.BACKUP_FAILING, "node ");
             String leaderName = client.getAdmin()
                     .getClusterStatusJson(null)
                     .path("controller_leader")
                     .asText();
 
             cluster.stopNode(leaderName);
-            Map<String, String> scrapes = waitForProblem(ProblemKind.BACKUP_FAILING, "node ");
 
-            assertThat(AlertRules.listFiringAlerts(scrapes, 5, directory)).contains("WorthwiseBackupLagging");
+            assertThat(listAlerts(cluster, ProblemKind.BACKUP_FAILING, "node ", 5))
+                    .contains("WorthwiseBackupLagging");
+        }
+    }
+
+    @Test
+    void refusedRequestsAreNamed() throws Exception {
+        client.createWorkspace("limited");
+        client.getAdmin().putLimits("limited", new WorkspaceLimits(0L, null, null));
+        try (ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor()) {
+            Future<?> _ = sender.scheduleWithFixedDelay(
+                    () -> sendRequest("POST", "/v1/workspaces/limited/search", "{\"query\": \"any\"}"),
+                    0,
+                    100,
+                    TimeUnit.MILLISECONDS);
+
+            assertThat(listAlerts(cluster, ProblemKind.REQUESTS_FAILING, "", 15))
+                    .contains("WorthwiseRequestsRefused");
+        }
+    }
+
+    @Test
+    void shardWithoutAReplicaIsNamed() throws Exception {
+        try (TemporaryCluster separate =
+                startWithPage(ClusterSpec.parseNodes("log+text+metadata+gateway=1,vector=1"))) {
+            separate.getCluster().killNode("vector-1");
+
+            assertThat(listAlerts(separate.getCluster(), ProblemKind.SHARD_UNAVAILABLE, "vector shard ", 1))
+                    .contains("WorthwiseShardUnavailable");
+        }
+    }
+
+    /** A node that is restarted without its role can neither open nor delete that role's replicas. */
+    @Test
+    void failingErasureIsNamed() throws Exception {
+        try (TemporaryCluster separate =
+                startWithPage(ClusterSpec.parseNodes("all=1,text+gateway=1").withSetting("erasure.max_delay", "8s"))) {
+            LocalCluster nodes = separate.getCluster();
+            nodes.stopNode("text-gateway-1");
+            Path layout = nodes.getDirectory().resolve("launcher.json");
+            Files.writeString(layout, Files.readString(layout).replaceFirst("\\[\\s*\"text\",", "["));
+            nodes.startNode("text-gateway-1");
+
+            assertThat(listAlerts(nodes, ProblemKind.ERASURE_BLOCKED, "node text-gateway-1: cannot erase", 30))
+                    .contains("WorthwiseErasureBlocked");
+            assertThat(listAlerts(nodes, ProblemKind.ERASURE_OVERDUE, "node ", 15))
+                    .contains("WorthwiseErasureOverdue");
+        }
+    }
+
+    @Test
+    void otherEmbedderPrefixIsNamed() throws Exception {
+        try (TemporaryCluster separate = startWithPage(ClusterSpec.parseNodes("all=1"))) {
+            LocalCluster node = separate.getCluster();
+            node.stopNode("node-1");
+            node.updateSettings(Map.of("embedder.document_prefix", "other:"));
+            node.startCluster();
+
+            assertThat(listAlerts(node, ProblemKind.MODEL_MISMATCH, "Embedding has stopped on node-1", 1))
+                    .contains("WorthwiseEmbedderModelMismatch");
+        }
+    }
+
+    /** No request reads the page, so only the scrub finds the damage. */
+    @Test
+    void damagedPageIsNamed() throws Exception {
+        try (TemporaryCluster separate = startWithPage(ClusterSpec.parseNodes("all=1"))) {
+            LocalCluster node = separate.getCluster();
+            node.stopNode("node-1");
+            FileDamage.flipBit(node.getDataDirectory("node-1"), PageText.compressText(PAGE_TEXT.getBytes(UTF_8)));
+            node.startCluster();
+
+            assertThat(listAlerts(node, ProblemKind.DOCUMENTS_DAMAGED, "node node-1: log partition ", 1))
+                    .contains("WorthwiseDocumentsDamaged");
+            assertThat(CommandResult.runOnCluster(node, "verify").exitCode()).isOne();
+        }
+    }
+
+    @Test
+    void failedRestoreIsNamed(@TempDir Path bucket) throws Exception {
+        String url = bucket.toUri().toString();
+        try (TemporaryCluster source =
+                startWithPage(ClusterSpec.parseNodes("all=1").withSetting("backup.url", url))) {
+            CommandResult.runOnCluster(source.getCluster(), "backup", "flush").requireOutput();
+        }
+        Files.move(bucket.resolve("data"), directory.resolve("removed-objects"));
+        try (TemporaryCluster target = TemporaryCluster.startCluster(ClusterSpec.parseNodes("all=1"))) {
+            assertThat(CommandResult.runOnCluster(target.getCluster(), "restore", "--from", url)
+                            .exitCode())
+                    .isOne();
+
+            assertThat(listAlerts(target.getCluster(), ProblemKind.RESTORE_INCOMPLETE, "log partition ", 5))
+                    .contains("WorthwiseRestoreIncomplete");
+        }
+    }
+
+    @Test
+    void nodeThatMissedARecoveryIsNamedAndThenItsQuarantine() throws Exception {
+        try (TemporaryCluster separate =
+                startWithPage(ClusterSpec.parseNodes("all=3").withSetting("log.initial_partition_count", "1"))) {
+            LocalCluster nodes = separate.getCluster();
+            List.of("node-2", "node-3").forEach(nodes::killNode);
+            CommandResult.runOnCluster(
+                            nodes, "recover", "--node", "node-1", "--lost-node", "node-2", "--accept-data-loss")
+                    .requireOutput();
+            nodes.startNode("node-3");
+
+            assertThat(listAlerts(nodes, ProblemKind.TIMELINE_CONFLICT, "node node-3", 1))
+                    .contains("WorthwiseTimelineConflict");
+
+            CommandResult.runOnCluster(nodes, "recover", "--node", "node-1", "--adopt-node", "node-3")
+                    .requireOutput();
+
+            assertThat(listAlerts(nodes, ProblemKind.REPLICA_QUARANTINED, "node node-3", 15))
+                    .contains("WorthwiseReplicaQuarantined");
         }
     }
 
@@ -158,35 +294,74 @@ final class OutageTest {
         return "worthwise_problems{kind=\"" + kind + "\"} 1\n";
     }
 
-    /** Returns scrapes that have the problem. */
-    private static Map<String, String> waitForProblem(ProblemKind kind, String expectedDetail) {
-        waitUntil(kind + " in the status", () -> {
-            String output = runStatus();
-            return output.contains(kind.formatName() + ": " + expectedDetail) && !output.contains("Healthy");
-        });
-        return waitForMetric(kind);
+    /** Starts a cluster that has one searchable page. */
+    private static TemporaryCluster startWithPage(ClusterSpec spec) {
+        TemporaryCluster separate = TemporaryCluster.startCluster(spec);
+        try (WorthwiseClient writer = separate.getCluster().createClient()) {
+            long version = writer.putDocument("w", "page", DocumentWrite.ofText(PAGE_TEXT))
+                    .version();
+            writer.searchWorkspace(
+                    "w", SearchRequest.ofQuery("any").withMinVersion(version).withTimeout(Duration.ofMinutes(1)));
+            return separate;
+        } catch (RuntimeException e) {
+            separate.close();
+            throw e;
+        }
     }
 
-    private static Map<String, String> waitForMetric(ProblemKind kind) {
+    /** Waits for the problem, and returns the alerts that fire once it has lasted for {@code minutes}. */
+    private static List<String> listAlerts(LocalCluster nodes, ProblemKind kind, String expectedDetail, int minutes)
+            throws IOException, InterruptedException {
+        return AlertRules.listFiringAlerts(waitForProblem(nodes, kind, expectedDetail), minutes, directory);
+    }
+
+    /** Waits until {@code status}, the console and the metrics have the problem, and returns those scrapes. */
+    private static Map<String, String> waitForProblem(LocalCluster nodes, ProblemKind kind, String expectedDetail) {
+        waitUntil(nodes, kind + " in the status", () -> {
+            String output = runStatus(nodes);
+            return output.contains(kind.formatName() + ": " + expectedDetail) && !output.contains("Healthy");
+        });
+        waitForConsole(nodes, kind.getSummary(), ": " + expectedDetail);
+        return waitForMetric(nodes, kind);
+    }
+
+    /** Signs in at a running gateway during the outage, as the person on call does. */
+    private static void waitForConsole(LocalCluster nodes, String... expectedTexts) {
+        ClusterFile file = nodes.readClusterFile();
+        ClusterFile.Node gateway = file.nodes().stream()
+                .filter(node -> node.roles().contains("gateway") && nodes.isRunning(node.name()))
+                .findFirst()
+                .orElseThrow();
+        browser.get(gateway.url() + "/console");
+        browser.findElement(By.id("api-key")).sendKeys(file.readApiKey(), Keys.ENTER);
+        assertThat(Polling.waitUntil(
+                        TIMEOUT,
+                        () -> Stream.of(expectedTexts).allMatch(ConsoleBrowser.readText(browser, "#problems")::contains)
+                                && browser.findElement(By.id("problems")).isDisplayed()
+                                && !ConsoleBrowser.readText(browser, "#health").contains("Healthy")))
+                .as(() -> "the console shows: "
+                        + browser.findElement(By.tagName("body")).getText())
+                .isTrue();
+        browser.get("about:blank");
+    }
+
+    private static Map<String, String> waitForMetric(LocalCluster nodes, ProblemKind kind) {
         Pattern sample = Pattern.compile("worthwise_problems\\{kind=\"" + kind.formatName() + "\"} [1-9]");
         Map<String, String> scrapes = new TreeMap<>();
-        waitUntil(kind + " in the metrics", () -> {
-            scrapes.putAll(scrapeNodes());
+        waitUntil(nodes, kind + " in the metrics", () -> {
+            scrapes.putAll(scrapeNodes(nodes));
             return scrapes.values().stream().anyMatch(sample.asPredicate());
         });
         return scrapes;
     }
 
-    private static Map<String, String> scrapeNodes() {
-        ClusterFile file = cluster.readClusterFile();
+    private static Map<String, String> scrapeNodes(LocalCluster nodes) {
         Map<String, String> scrapes = new TreeMap<>();
-        for (int index = 0; index < file.nodes().size(); index++) {
-            String name = file.nodes().get(index).name();
+        for (ClusterFile.Node node : nodes.readClusterFile().nodes()) {
             scrapes.put(
-                    name,
-                    cluster.isRunning(name)
-                            ? NodeHttp.fetchUrl(file.gateways().get(index) + "/metrics")
-                                    .body()
+                    node.name(),
+                    nodes.isRunning(node.name())
+                            ? NodeHttp.fetchUrl(node.url() + "/metrics").body()
                             : "");
         }
         return scrapes;
@@ -197,13 +372,14 @@ final class OutageTest {
         return NodeHttp.sendRequest(method, file.gateways().getFirst() + path, file.readApiKey(), body);
     }
 
-    private static String runStatus() {
-        return CommandResult.runOnCluster(cluster, "status").output().strip();
+    private static String runStatus(LocalCluster nodes) {
+        CommandResult result = CommandResult.runOnCluster(nodes, "status");
+        return (result.errors() + result.output()).strip();
     }
 
-    private static void waitUntil(String description, BooleanSupplier condition) {
+    private static void waitUntil(LocalCluster nodes, String description, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(TIMEOUT, condition))
-                .as(() -> description + "; status: " + runStatus())
+                .as(() -> description + "; status: " + runStatus(nodes))
                 .isTrue();
     }
 }

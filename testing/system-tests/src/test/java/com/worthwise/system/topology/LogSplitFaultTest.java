@@ -3,6 +3,7 @@ package com.worthwise.system.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.worthwise.consensus.message.FetchStateRequest;
 import com.worthwise.consensus.message.Keepalive;
 import com.worthwise.consensus.message.RaftBatch;
@@ -16,9 +17,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -201,8 +204,8 @@ class LogSplitFaultTest {
         if (randomRow) {
             List<byte[]> values = new ArrayList<>();
             disk.corruptRows("raft/state/1", (key, value) -> {
-                // The replica deletes the deltas of its stored version map after a split, and their damage with them.
-                if (key.length != 1 + Long.BYTES || key[0] != 2) {
+                // The next test has these rows, whose damage causes no copy.
+                if (!isVersionMapDelta(key)) {
                     values.add(value);
                 }
                 return false;
@@ -226,6 +229,42 @@ class LogSplitFaultTest {
         assertThatThrownBy(() -> cluster.callNode(leaderName, ConsensusMethods.FETCH_STATE, request))
                 .hasMessageFindingMatch(
                         "not known to be on a majority" + (randomRow ? "|(?i)corrupt|damaged|checksum" : ""));
+    }
+
+    /** The replica deletes them after a split. A crash can undo that, because no flush follows. */
+    @ParameterizedTest(name = "crash {0}")
+    @ValueSource(booleans = {false, true})
+    void damagedDeltasOfTheVersionMapLoseNothingAfterASplit(boolean crashes) {
+        startCluster(3, Map.of());
+        cluster.pauseNode(laggingName);
+        split.killFollowerInSplit(SPLIT_WORKSPACE_ID, followerName);
+        cluster.waitFor(Duration.ofSeconds(1));
+        SimulatedDisk disk = cluster.getSimulation().getDisk(SimulatedCluster.getAddress(leaderName));
+        Set<ByteString> damagedKeys = new HashSet<>();
+        disk.corruptRows(
+                "raft/state/1", (key, _) -> isVersionMapDelta(key) && damagedKeys.add(ByteString.copyFrom(key)));
+        assertThat(damagedKeys).isNotEmpty();
+
+        cluster.waitFor(Duration.ofSeconds(60));
+
+        if (crashes) {
+            cluster.killNode(leaderName);
+        } else {
+            cluster.stopNodes(List.of(leaderName));
+            disk.corruptRows("raft/state/1", (key, _) -> {
+                assertThat(damagedKeys).doesNotContain(ByteString.copyFrom(key));
+                return false;
+            });
+        }
+        cluster.startNode(leaderName);
+        cluster.resumeNode(laggingName);
+        cluster.startNode(followerName);
+        split.assertPagesReadable();
+        split.operator.waitUntilHealthy();
+    }
+
+    private static boolean isVersionMapDelta(byte[] key) {
+        return key.length == 1 + Long.BYTES && key[0] == 2;
     }
 
     /** A crash in a split left such a database in earlier releases. */

@@ -163,13 +163,16 @@ class RecoveryAfterMissedSplitTest {
         assertThat(split.listPartitions("")).hasSize(2);
     }
 
-    @Test
-    void secondRecoveryOfAnOverlappingParentLeavesTheChildItsRange() {
+    @ParameterizedTest(name = "clean restart {0}")
+    @ValueSource(booleans = {false, true})
+    void secondRecoveryOfAnOverlappingParentLeavesTheChildItsRange(boolean restartsCleanly) {
         recoverParentOverLiveChild();
         List<String> names = cluster.listNodes("log");
-        cluster.stopNodes(names);
-        names.forEach(cluster::startNode);
-        split.operator.waitUntilHealthy();
+        if (restartsCleanly) {
+            cluster.stopNodes(names);
+            names.forEach(cluster::startNode);
+            split.operator.waitUntilHealthy();
+        }
         String stoppedName = split.getPartition(WORKSPACE_IDS.getFirst()).replicas().stream()
                 .map(ClusterStatus.Replica::node)
                 .filter(name -> !name.equals(survivorName))
@@ -406,6 +409,10 @@ class RecoveryAfterMissedSplitTest {
     private void recoverParentOverLiveChild() {
         ClusterStatus.Shard child = startClusterWithChildOnSpareNode();
         forceParentAsAnEarlierRelease();
+        // A kill then leaves the child's recovery in its database only if the system has flushed it.
+        cluster.getSimulation()
+                .getDisk(SimulatedCluster.getAddress(split.listSpareNames().getFirst()))
+                .disableRandomFlush("raft/state/" + child.shardId());
         forcePartition(survivorName, child);
         lostNames.forEach(name -> split.recoverWithDataLoss(survivorName, name));
         split.operator.waitUntilHealthy();

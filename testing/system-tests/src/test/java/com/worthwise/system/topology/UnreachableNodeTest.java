@@ -33,6 +33,19 @@ final class UnreachableNodeTest {
             cluster.waitFor(Duration.ofSeconds(5));
             cluster.resumeNode("log-2");
         }
+        assertLogReplicasAreStalled("log-2");
+    }
+
+    /** The node keeps the leaderships that it has, until the fault ends them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log-1", "log-2", "log-3"})
+    void logReplicasOfAFormerLeaderAreStalled(String name) {
+        dropRaftMessagesTo(name);
+
+        assertLogReplicasAreStalled(name);
+    }
+
+    private void assertLogReplicasAreStalled(String name) {
         // A replica of an idle partition misses nothing.
         writeEachPartition();
         cluster.waitFor(Duration.ofSeconds(20));
@@ -44,8 +57,7 @@ final class UnreachableNodeTest {
             assertThat(status.isEveryReplicaServing()).isFalse();
             assertThat(status.shards())
                     .flatExtracting(ClusterStatus.Shard::replicas)
-                    .allMatch(
-                            replica -> replica.state().equals(replica.node().equals("log-2") ? "stalled" : "serving"));
+                    .allMatch(replica -> replica.state().equals(replica.node().equals(name) ? "stalled" : "serving"));
         }
 
         cluster.getSimulation().getNetwork().removeInterceptor();
