@@ -39,5 +39,6 @@ one round behind, and the lag counts from that round. A failure of the bucket al
 A later run on nine machines, at 11,000 edits/s soon after a restart, had **173 µs**, of which 101 were reads of the log's rows for full copies or misses. The lag reached 125 s while that cluster was aged at saturation,
 and was 77 s after five minutes at 33,000 edits/s, in which the nodes had 32 misses. The time until it was current again was not measured.
 
-A restart, a new leader or a lagging former owner still costs one increment that reads the replica, which for vectors is a scan of the shard's documents. A full copy reads row by row.
+A restart, a new leader or a lagging former owner still costs one increment that reads the replica, which for vectors is a scan of the shard's documents. `BackupPaceSimulationTest.incrementsReadNoReplicaAfterAChangeOfTheLeader` shows that for a leader, and is expected to fail.
+The lag itself has no test, because a read takes no time in the simulator. Journals at the followers would remove this cause, at three times their writes, and were not built. A full copy reads row by row.
 Over HTTP, the S3 client signs each payload besides computing its MD5.

@@ -8,7 +8,6 @@ been shown are in the [README](../README.md#known-issues).
 - After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
   The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
-- In the simulator, a controller with only two voters stayed without a leader after one of them was emptied. That voter had joined as a learner, and only a leader can create its replica again. Nothing was lost.
 - In the simulator, a split of a vector shard during a restore embedded its chunks again. By reading, its new replicas do not get the loaded vectors.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
@@ -47,14 +46,13 @@ been shown are in the [README](../README.md#known-issues).
 - `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
 - A controller election happened seconds after a local cluster had become healthy.
-- A new controller leader counts the backup's lag from its election while the bucket is down. That was seen, and has no test.
 
 ## After the fixes to release 0.2.0
 
 Independent testers (models) left these without a script.
 
 - A backward clock step about as long as an earlier outage shifts `restore --at`, by reading. It is left because the manifests are then the same as after a restart with a wrong clock and its correction, where the shift is right.
-- `backup verify` skips `witness/`.
+- `backup verify` skips `witness/`. That was left, because no restore reads an older record, and the cluster replaces a damaged newest one (`WitnessSimulationTest.damagedRecordIsReplaced`).
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.
 - With a billion chunks, edits took 33 s to become searchable at p99, probably those of the largest workspace. `verify` spent a third of its time on ten key ranges.
 - On nine machines in an overload, a running node was marked `down` 36 s after a zone's return. A cut of 60 s at 6,000 edits/s [missed its limits](admission-control.md#nine-machines) on contended hosts. Neither was traced.

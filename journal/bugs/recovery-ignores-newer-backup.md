@@ -13,6 +13,7 @@ acknowledged writes and more, the partition is replaced and filled like one with
 | Case | Rule |
 |---|---|
 | The survivor's unapplied entries go beyond the restore point | It continues, unless another leadership has assigned the restore point's version. Those entries were then never acknowledged |
+| The only member has a gap in its log, which the restore point covers, and later entries | `ChainExtension` uploads those as an increment and writes a restore point, which then fills the partition |
 | It has missed a split | The chains of all parts count, except those of descendants that survive |
 | The restore point is of an abandoned timeline, or from before the survivor's last forced recovery | It is ignored |
 | An object is missing or damaged | The survivor continues. Every object is read first, because the replacement cannot be undone |
@@ -20,6 +21,17 @@ acknowledged writes and more, the partition is replaced and filled like one with
 
 Loading only the later blocks into the survivor was considered. It needs a second kind of load, a division at the backup's splits, and a proof that both have one history. The replacement needs none of those.
 
-**Tests.** `RewoundClusterBackupTest.soleNodeWithoutItsWal*`, `OutdatedSurvivorSimulationTest` and `SurvivorComparisonTest`.
+**Tests.** `RewoundClusterBackupTest.soleNodeWithoutItsWal*`, `OutdatedSurvivorSimulationTest`, `DamagedLogBackupTest` and `SurvivorComparisonTest`.
 
-**Cost.** Such a recovery needs the bucket, the controller and a node of each role. It reads the partition's objects three times and rebuilds its stores, and the partition answers 503 meanwhile. There are two new calls.
+**Cost.** Such a recovery needs the bucket, the controller and a node of each role. It reads the partition's objects three times and rebuilds its stores, and the partition answers 503 meanwhile. There are three new calls.
+
+## What remains
+
+If each side has a write that the other lacks, and no extension applies, the survivor continues. The backup's other writes then stay only in the earlier restore points. That takes one of these:
+
+- The same entry is damaged on every member of a larger group. The entries after it can be a deposed leader's, so an increment would keep [versions that another leader has assigned](forced-recovery-commits-uncommitted-entries.md).
+  `DamagedLogBackupTest.threeMembers*` is expected to fail.
+- The restore point ends before the last gap does, or a split or a restore follows it in the log.
+- The survivor has missed a split, and the chain of one part is older than the survivor while that of another is newer.
+
+Appending the backup's rows to the survivor as salvaged writes would cover these. It was not built: a block has only the last row of a page, whose delta can refer to a text that the survivor lacks or replaces later.

@@ -10,4 +10,7 @@
 
 **Test:** `LogVerificationSimulationTest`, and `CopyDuringRestoreTest.comparisonOfMembersIgnoresOnlyLaterChanges`.
 
+On real processes, release 0.2.0 restored a backup so that one follower lacked 288 of 1,500 pages, and its `verify` passed. After a rolling upgrade and `upgrade finalize`, `verify` reported 288 missing pages
+at that node. After a restart with an empty data directory, `verify` was clean, and the node listed all 1,500 as the leader.
+
 **Cost:** Three more scans of the rows without text. It needs cluster version 5.

@@ -2,6 +2,7 @@ package com.worthwise.consensus;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.consensus.wal.RecordLocation;
+import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.disk.ScrubPass;
 import java.util.List;
@@ -135,6 +136,11 @@ public interface StateMachine {
     /** Returns the versions of this state and of {@code unappliedCommands}, which a forced recovery compares with the backup. */
     default SurvivorHistory describeHistory(List<ByteString> unappliedCommands) {
         return SurvivorHistory.getDefaultInstance();
+    }
+
+    /** Implements {@code BackupMethods.READ_UNAPPLIED_BLOCK}. */
+    default DataBlock createBackupBlock(List<ByteString> unappliedCommands, long afterVersion) {
+        return DataBlock.getDefaultInstance();
     }
 
     /**

@@ -8,6 +8,7 @@ import com.worthwise.consensus.StateMachine;
 import com.worthwise.consensus.StateMachine.ReplayConflict;
 import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.log.copy.CopyPlan;
+import com.worthwise.log.copy.JournalExport;
 import com.worthwise.log.erasure.RowPurger;
 import com.worthwise.log.feed.ChangeTail;
 import com.worthwise.log.feed.StateWaiters;
@@ -33,6 +34,7 @@ import com.worthwise.log.write.WriteStatistics;
 import com.worthwise.protocol.KeyRanges;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.ChangePartitionRequest;
+import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.PartitionDescriptor;
 import com.worthwise.protocol.message.PartitionReplicaStatus;
 import com.worthwise.protocol.message.Replica;
@@ -340,6 +342,12 @@ final class PartitionReplica implements StateMachine {
     public SurvivorHistory describeHistory(List<ByteString> unappliedCommands) {
         return RecoveryCommands.describeHistory(
                 state.getApplied(), group.getMembership().listMembers(), unappliedCommands);
+    }
+
+    @Override
+    public DataBlock createBackupBlock(List<ByteString> unappliedCommands, long afterVersion) {
+        return JournalExport.createBlockFromLog(
+                unappliedCommands, afterVersion, getPartition().getRange());
     }
 
     /** A tick assigns nothing, and every leader initializes a partition with the same plan. */

@@ -3,6 +3,7 @@ package com.worthwise.backup.operation;
 import com.google.protobuf.BoolValue;
 import com.worthwise.backup.bucket.Bucket;
 import com.worthwise.backup.bucket.Chains;
+import com.worthwise.backup.bucket.RestorePoints;
 import com.worthwise.backup.job.BackupContext;
 import com.worthwise.backup.job.ReadJobs;
 import com.worthwise.backup.task.Tasks;
@@ -64,11 +65,15 @@ public final class SurvivorComparison {
     public CompletableFuture<BoolValue> compareSurvivor(SurvivorHistory survivor) {
         long partitionId = survivor.getLocation().getPartitionId();
         Bucket bucket = context.openBucket(url, tasks);
-        return tasks.runWithTimeout(url.toString(), STEP_TIMEOUT, bucket::readNewestManifest)
-                .thenCompose(newest -> {
-                    List<ObjectChain> chains = listChains(newest, survivor);
-                    return isOwnHistory(chains) && isNewer(chains, survivor)
-                            ? waitForCheck(bucket, partitionId, chains)
+        return tasks.runWithTimeout(
+                        url.toString(),
+                        STEP_TIMEOUT,
+                        () -> bucket.readNewestManifest()
+                                .thenCompose(newest -> RestorePoints.resolvePoint(bucket, newest)))
+                .thenCompose(point -> {
+                    List<ObjectChain> chains = listChains(point, survivor);
+                    return isOwnHistory(chains) && (isNewer(chains, survivor) || needsExtension(chains, survivor))
+                            ? waitForCheck(bucket, survivor, chains)
                             : CompletableFuture.completedFuture(false);
                 })
                 .handle((newer, failure) -> {
@@ -87,6 +92,29 @@ public final class SurvivorComparison {
         List<Relation> relations =
                 chains.stream().map(chain -> compareChain(chain, survivor)).toList();
         return relations.contains(Relation.NEWER) && !relations.contains(Relation.INCOMPLETE);
+    }
+
+    /** Returns true if a chain has the writes that the damaged log of a sole member lacks, and that log has all later ones. */
+    static boolean needsExtension(List<ObjectChain> chains, SurvivorHistory survivor) {
+        if (chains.size() != 1 || survivor.getSoleMemberAddress().isEmpty() || isNewer(chains, survivor)) {
+            return false;
+        }
+        ObjectChain chain = chains.getFirst();
+        long lastVersion = survivor.getAppliedVersion();
+        long gapEndVersion = 0;
+        for (SurvivorHistory.Writes writes : survivor.getUnappliedWritesList()) {
+            gapEndVersion = writes.getAfterVersion() > lastVersion ? writes.getAfterVersion() : gapEndVersion;
+            lastVersion = Math.max(lastVersion, writes.getLastVersion());
+            if (isOfDeposedLeader(writes, chain)) {
+                return false;
+            }
+        }
+        return gapEndVersion > 0
+                && chain.getVersion() >= gapEndVersion
+                && chain.getVersion() < lastVersion
+                && chain.getRecoveryCount()
+                        == PartitionEpochs.getRecoveryCount(
+                                survivor.getLocation().getEpoch());
     }
 
     private static Relation compareChain(ObjectChain chain, SurvivorHistory survivor) {
@@ -143,10 +171,15 @@ public final class SurvivorComparison {
     }
 
     /** A replacement cannot be undone, so every object is read first. One check runs at a time, and it outlasts the request. */
-    private CompletableFuture<Boolean> waitForCheck(Bucket bucket, long partitionId, List<ObjectChain> chains) {
+    private CompletableFuture<Boolean> waitForCheck(Bucket bucket, SurvivorHistory survivor, List<ObjectChain> chains) {
+        long partitionId = survivor.getLocation().getPartitionId();
         CompletableFuture<Boolean> check = checksByPartitionId.get(partitionId);
         if (check == null || check.isCompletedExceptionally()) {
-            CompletableFuture<Boolean> started = lastCheck.thenCompose(_ -> checkObjects(bucket, partitionId, chains));
+            CompletableFuture<Boolean> started = lastCheck
+                    .thenCompose(_ -> checkObjects(bucket, partitionId, chains))
+                    .thenCompose(intact -> intact && needsExtension(chains, survivor)
+                            ? new ChainExtension(context, bucket, survivor).extendChain(chains.getFirst())
+                            : CompletableFuture.completedFuture(intact));
             checksByPartitionId.put(partitionId, started);
             lastCheck = started.exceptionally(_ -> false);
             lastCheck

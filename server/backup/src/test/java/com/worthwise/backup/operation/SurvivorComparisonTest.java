@@ -44,6 +44,15 @@ class SurvivorComparisonTest {
         assertThat(isNewer(chainVersion)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"11,a:1,false", "12,a:1,true", "14,a:1,true", "15,a:1,false", "14,'',false"})
+    void extendsAChainThatCoversTheGapOfASoleMember(long chainVersion, String soleMemberAddress, boolean expected) {
+        addWrites(12, 15, WRITER_ID);
+        survivor.setSoleMemberAddress(soleMemberAddress);
+        assertThat(SurvivorComparison.needsExtension(createChains(chainVersion), survivor.build()))
+                .isEqualTo(expected);
+    }
+
     @Test
     void needsEveryChainOfAMissedSplit() {
         assertThat(isNewer(10, 20)).isTrue();
@@ -64,12 +73,15 @@ class SurvivorComparisonTest {
     }
 
     private boolean isNewer(long... chainVersions) {
-        List<ObjectChain> chains = LongStream.of(chainVersions)
+        return SurvivorComparison.isNewer(createChains(chainVersions), survivor.build());
+    }
+
+    private static List<ObjectChain> createChains(long... chainVersions) {
+        return LongStream.of(chainVersions)
                 .mapToObj(version -> ObjectChain.newBuilder()
                         .setVersion(version)
                         .setVersionWriterId(WRITER_ID)
                         .build())
                 .toList();
-        return SurvivorComparison.isNewer(chains, survivor.build());
     }
 }

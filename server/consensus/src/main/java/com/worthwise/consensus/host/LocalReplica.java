@@ -42,6 +42,7 @@ import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.consensus.wal.Positions;
 import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
+import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.ReadConfirmation;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.SurvivorHistory;
@@ -327,6 +328,10 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     CompletableFuture<SurvivorHistory> describeHistory() {
         return callOnLoop(history -> history.complete(getLifecycle().describeHistory()));
+    }
+
+    CompletableFuture<DataBlock> createBackupBlock(long afterVersion) {
+        return callOnLoop(block -> block.complete(getLifecycle().createBackupBlock(afterVersion)));
     }
 
     CompletableFuture<List<ByteString>> listRecentCommands() {

@@ -34,6 +34,7 @@ import com.worthwise.consensus.replica.SealFile;
 import com.worthwise.consensus.replica.SoleVoterGuard;
 import com.worthwise.consensus.state.ReplicaFiles;
 import com.worthwise.consensus.wal.WriteAheadLog;
+import com.worthwise.protocol.backup.BackupMethods;
 import com.worthwise.protocol.message.DatabaseSelector;
 import com.worthwise.protocol.message.GroupMembership;
 import com.worthwise.protocol.message.LogHealth;
@@ -352,6 +353,9 @@ public final class RaftHost {
         transport.registerHandler(
                 ConsensusMethods.DESCRIBE_HISTORY,
                 groupId -> getReplica(groupId.getValue()).describeHistory());
+        transport.registerHandler(
+                BackupMethods.READ_UNAPPLIED_BLOCK,
+                request -> getReplica(request.getPartitionId()).createBackupBlock(request.getAfterVersion()));
         transport.registerHandler(
                 ConsensusMethods.RUN_RECOVERY_STEP,
                 step -> getReplica(step.getGroupId()).runRecoveryStep(step).thenApply(_ -> Empty.getDefaultInstance()));

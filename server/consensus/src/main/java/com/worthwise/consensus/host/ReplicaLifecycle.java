@@ -36,6 +36,7 @@ import com.worthwise.consensus.state.ReplicaState;
 import com.worthwise.consensus.wal.Positions;
 import com.worthwise.consensus.wal.RecordLocation;
 import com.worthwise.consensus.wal.WriteAheadLog;
+import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.Replica;
 import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.runtime.rpc.RpcException;
@@ -373,13 +374,22 @@ final class ReplicaLifecycle implements RaftEngine.Listener, CatchUp.Replay {
     }
 
     SurvivorHistory describeHistory() {
-        return state.machine.describeHistory(Stream.concat(
+        return state.machine.describeHistory(listLaterCommands());
+    }
+
+    DataBlock createBackupBlock(long afterVersion) {
+        return state.machine.createBackupBlock(listLaterCommands(), afterVersion);
+    }
+
+    /** Returns the unapplied commands, with the intact ones after a gap. */
+    private List<ByteString> listLaterCommands() {
+        return Stream.concat(
                         state.listUnappliedCommands(content).values().stream(),
                         context.log().listSalvagedEntries().stream()
                                 .filter(entry ->
                                         entry.hasCommand() && entry.getIndex() > state.machine.getAppliedIndex())
                                 .map(Entry::getCommand))
-                .toList());
+                .toList();
     }
 
     /** Records an operator's declaration. It is not stored, because the skipped members could return and commit. */

@@ -150,7 +150,16 @@ public final class GroupRecovery {
                 .getTransport()
                 .call(survivorAddress, ConsensusMethods.DESCRIBE_HISTORY, Int64Value.of(group.groupId()), STEP_TIMEOUT)
                 .thenCompose(history -> host.recoveryAuthority.replaceOutdatedSurvivor(
-                        history.toBuilder().addAllOtherSurvivors(otherSurvivors).build(), listReachableAddresses()));
+                        history.toBuilder()
+                                .addAllOtherSurvivors(otherSurvivors)
+                                .setSoleMemberAddress(
+                                        group.listMembers().size() == 1
+                                                        && group.findMember(survivorAddress)
+                                                                .isPresent()
+                                                ? survivorAddress
+                                                : "")
+                                .build(),
+                        listReachableAddresses()));
     }
 
     private CompletableFuture<PartitionReplacement> continueFromSurvivor(

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import com.worthwise.log.message.CopyBatch;
+import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.message.RowChange;
 import com.worthwise.log.message.WorkspaceRow;
 import com.worthwise.log.message.WorkspaceUpdate;
@@ -16,10 +17,13 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.backup.BackupJournal;
 import com.worthwise.protocol.backup.BackupReplica;
 import com.worthwise.protocol.message.DataBlock;
+import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.protocol.message.ObjectChain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,18 +89,66 @@ public final class JournalExport implements BackupReplica.BlockReader {
     public @Nullable DataBlock readBlock() {
         long afterVersion = journal.getPosition();
         List<ByteString> messages = journal.readMessages(BLOCK_BYTES);
-        if (messages.isEmpty()) {
-            return null;
+        return messages.isEmpty()
+                ? null
+                : createBlock(
+                        messages.stream()
+                                .map(message -> LogTables.parseMessage(WriteOutcomes.parser(), message))
+                                .toList(),
+                        afterVersion,
+                        journal.getPosition(),
+                        chain.getRange());
+    }
+
+    /**
+     * Returns the block after {@code afterVersion} from {@code commands}, which are in log order. That is the default instance unless
+     * their later versions are consecutive, and no restore or split is among them.
+     */
+    public static DataBlock createBlockFromLog(List<ByteString> commands, long afterVersion, KeyRange range) {
+        Deque<WriteOutcomes> later = new ArrayDeque<>();
+        for (ByteString bytes : commands.reversed()) {
+            LogCommand command = LogTables.parseMessage(LogCommand.parser(), bytes);
+            WriteOutcomes outcomes = command.getOutcomes();
+            if (command.hasRestore()
+                    || command.getSkipVersions()
+                    || command.getChange().hasSplitPartition()
+                    || command.getSalvaged()) {
+                return DataBlock.getDefaultInstance();
+            }
+            if (outcomes.getLastVersion() > outcomes.getPreviousVersion()) {
+                if (outcomes.getLastVersion() <= afterVersion) {
+                    break;
+                }
+                later.addFirst(outcomes);
+            }
         }
+        List<WriteOutcomes> selected = new ArrayList<>();
+        long version = afterVersion;
+        long selectedBytes = 0;
+        for (WriteOutcomes outcomes : later) {
+            if (outcomes.getPreviousVersion() != version || !outcomes.getRange().equals(range)) {
+                return DataBlock.getDefaultInstance();
+            }
+            version = outcomes.getLastVersion();
+            if (selectedBytes < BLOCK_BYTES) {
+                selected.add(outcomes);
+                selectedBytes += outcomes.getSerializedSize();
+            }
+        }
+        return selected.isEmpty()
+                ? DataBlock.getDefaultInstance()
+                : createBlock(selected, afterVersion, selected.getLast().getLastVersion(), range);
+    }
+
+    private static DataBlock createBlock(
+            List<WriteOutcomes> entries, long afterVersion, long throughVersion, KeyRange range) {
         Map<ByteString, Document> documents = new LinkedHashMap<>();
         Map<ByteString, WorkspaceRow> workspaces = new LinkedHashMap<>();
-        for (ByteString message : messages) {
-            addOutcomes(LogTables.parseMessage(WriteOutcomes.parser(), message), documents, workspaces);
-        }
+        entries.forEach(outcomes -> addOutcomes(outcomes, range, documents, workspaces));
         return DataBlock.newBuilder()
                 .setAfterVersion(afterVersion)
-                .setThroughVersion(journal.getPosition())
-                .setRows(encodeBatch(documents, workspaces))
+                .setThroughVersion(throughVersion)
+                .setRows(encodeBatch(throughVersion, documents, workspaces))
                 .build();
     }
 
@@ -110,12 +162,15 @@ public final class JournalExport implements BackupReplica.BlockReader {
         journal.close();
     }
 
-    private void addOutcomes(
-            WriteOutcomes outcomes, Map<ByteString, Document> documents, Map<ByteString, WorkspaceRow> workspaces) {
+    private static void addOutcomes(
+            WriteOutcomes outcomes,
+            KeyRange range,
+            Map<ByteString, Document> documents,
+            Map<ByteString, WorkspaceRow> workspaces) {
         for (RowChange change : outcomes.getChangesList()) {
             if (change.getRow().isEmpty()) {
                 documents.keySet().removeIf(key -> Keys.getWorkspaceKey(key).equals(change.getKey()));
-            } else if (KeyRanges.containsKey(chain.getRange(), change.getKey())) {
+            } else if (KeyRanges.containsKey(range, change.getKey())) {
                 documents.compute(
                         change.getKey(),
                         (_, earlier) -> new Document(
@@ -126,18 +181,19 @@ public final class JournalExport implements BackupReplica.BlockReader {
         }
         for (WorkspaceUpdate workspace : outcomes.getWorkspacesList()) {
             if (workspace.getRow().getLatestVersion() > outcomes.getPreviousVersion()
-                    && KeyRanges.containsKey(chain.getRange(), workspace.getKey())) {
+                    && KeyRanges.containsKey(range, workspace.getKey())) {
                 workspaces.put(workspace.getKey(), workspace.getRow());
             }
         }
     }
 
-    private ByteString encodeBatch(Map<ByteString, Document> documents, Map<ByteString, WorkspaceRow> workspaces) {
+    private static ByteString encodeBatch(
+            long throughVersion, Map<ByteString, Document> documents, Map<ByteString, WorkspaceRow> workspaces) {
         List<CopyBatch.Workspace> workspaceRows = new ArrayList<>();
         workspaces.forEach((key, row) -> workspaceRows.add(
                 CopyBatch.Workspace.newBuilder().setKey(key).setRow(row).build()));
         CopyBatch head = CopyBatch.newBuilder()
-                .setThroughVersion(journal.getPosition())
+                .setThroughVersion(throughVersion)
                 .addAllWorkspaces(workspaceRows)
                 .build();
         int sizeBytes = head.getSerializedSize();

@@ -9,9 +9,11 @@ import com.worthwise.protocol.message.BackupOperationRequest;
 import com.worthwise.protocol.message.BackupPeerReport;
 import com.worthwise.protocol.message.BackupProgress;
 import com.worthwise.protocol.message.BackupReport;
+import com.worthwise.protocol.message.DataBlock;
 import com.worthwise.protocol.message.FencedWriteRequest;
 import com.worthwise.protocol.message.GetOperationRequest;
 import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.ReadUnappliedBlockRequest;
 import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.protocol.message.RestoreRecords;
 import com.worthwise.protocol.message.RestoreStep;
@@ -74,6 +76,13 @@ public final class BackupMethods {
      */
     public static final RpcMethod<Int64Value, Empty> ANNOUNCE_REPLACEMENT =
             new RpcMethod<>(870, "announce_replacement", Int64Value.parser(), Empty.parser());
+
+    /**
+     * A replica that waits for a forced recovery, from cluster version 5. It returns the next block of an increment from its unapplied
+     * entries, or the default instance if those have more than writes.
+     */
+    public static final RpcMethod<ReadUnappliedBlockRequest, DataBlock> READ_UNAPPLIED_BLOCK =
+            new RpcMethod<>(871, "read_unapplied_block", ReadUnappliedBlockRequest.parser(), DataBlock.parser());
 
     private BackupMethods() {}
 }

@@ -13,12 +13,8 @@ import com.worthwise.protocol.message.ForceRecoveryRequest;
 import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.WriteOperation;
-import com.worthwise.runtime.disk.DiskFile;
-import com.worthwise.runtime.settings.Settings;
 import com.worthwise.simulator.SimulatedDisk;
-import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.system.simulation.SimulatedCluster;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -403,18 +399,7 @@ class DamagedRowReplaySimulationTest {
     }
 
     private void damageLostPageEntry(String node) {
-        SimulatedNode process = api.simulation.startNode(SimulatedCluster.getAddress(node), Settings.DEFAULTS);
-        for (String name : process.getDisk().listDirectory("raft/wal")) {
-            String path = "raft/wal/" + name;
-            int offset = new String(getDisk(node).readPath(path), StandardCharsets.ISO_8859_1).indexOf(LOST_TITLE);
-            if (offset >= 0) {
-                try (DiskFile file = process.getDisk().openFile(path)) {
-                    file.write(offset, ByteBuffer.allocate(1));
-                    file.sync();
-                }
-            }
-        }
-        process.kill();
+        SimulatedCluster.damageWalEntry(api.simulation, node, LOST_TITLE);
     }
 
     private void assertAllReplicasFoundTheDamage() {

@@ -5,6 +5,7 @@ import static com.worthwise.system.backup.BackupCluster.createText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.operations.DataDirectorySearch;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The backup keeps up without reading replicas, and does not delay an erasure. All times are virtual. */
 class BackupPaceSimulationTest {
@@ -48,6 +50,28 @@ class BackupPaceSimulationTest {
         assertThat(source.getStatus().lagMs()).isLessThan(15_000);
         assertThat(source.cluster.sumCounter(MISSES)).isEqualTo(missCount);
         source.requireWholeRestore(bucket);
+    }
+
+    /** An overload moves leaders and embedding owners, and slows the random reads that each move then costs the backup. */
+    @Test
+    @ExpectedToFail(value = "Only a partition's leader keeps a journal", withExceptions = KnownFailure.class)
+    void incrementsReadNoReplicaAfterAChangeOfTheLeader() {
+        BackupCluster source = new BackupCluster(
+                1, SimulatedCluster.SEPARATE_ROLES, bucket, "backup.url", URL, "log.initial_partition_count", "1");
+        source.flushBackup();
+        editPages(source, 25);
+        String leaderName = source.cluster
+                .waitForPartition("notes-0", shard -> shard.leader() != null)
+                .leader();
+        long missCount = source.cluster.sumCounter(MISSES);
+
+        source.cluster.pauseNode(leaderName);
+        editPages(source, 5);
+        source.cluster.resumeNode(leaderName);
+        source.flushBackup();
+
+        KnownFailure.runAssertion(
+                () -> assertThat(source.cluster.sumCounter(MISSES)).isEqualTo(missCount));
     }
 
     @Test

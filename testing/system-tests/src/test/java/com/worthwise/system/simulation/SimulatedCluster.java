@@ -21,6 +21,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
+import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
@@ -44,6 +45,8 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -448,6 +451,23 @@ public final class SimulatedCluster implements TestCluster {
             RandomGenerator random, List<String> workspaceIds, Duration maxFaultDuration, Duration duration) {
         new RandomFaults(this, random, List.of(FaultKind.values()), workspaceIds, maxFaultDuration, System.out::println)
                 .injectFaults(duration);
+    }
+
+    /** Zeroes the first byte of {@code marker} in each WAL file of the stopped node {@code name}. */
+    public static void damageWalEntry(Simulation simulation, String name, String marker) {
+        SimulatedNode process = simulation.startNode(getAddress(name), Settings.DEFAULTS);
+        for (String fileName : process.getDisk().listDirectory("raft/wal")) {
+            String path = "raft/wal/" + fileName;
+            int offset = new String(simulation.getDisk(getAddress(name)).readPath(path), StandardCharsets.ISO_8859_1)
+                    .indexOf(marker);
+            if (offset >= 0) {
+                try (DiskFile file = process.getDisk().openFile(path)) {
+                    file.write(offset, ByteBuffer.allocate(1));
+                    file.sync();
+                }
+            }
+        }
+        process.kill();
     }
 
     /** Cuts {@code names} off from those of {@code otherNames} that are not among them, in both directions. */
