@@ -124,7 +124,13 @@ public final class NettyHttpClient implements HttpClient {
         while (!idleConnections.isEmpty() && !idleConnections.getLast().isReusable(maxIdleNanos)) {
             idleConnections.removeLast().close();
         }
-        HttpClientConnection idle = idleConnections.pollFirst();
+        // Steady traffic keeps the connections of a burst open. The handshakes that would replace them at the next
+        // pause
+        // delay all requests, which then need still more connections.
+        HttpClientConnection idle =
+                idleConnections.isEmpty() || idleConnections.getLast().isReusable(maxIdleNanos / 2)
+                        ? idleConnections.pollFirst()
+                        : idleConnections.pollLast();
         HttpClientConnection connection = idle != null && idle.isReusable(maxIdleNanos) ? idle : openConnection(loop);
         Future<?> timeoutTask =
                 loop.schedule(() -> connection.expireRequest(timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -132,8 +138,7 @@ public final class NettyHttpClient implements HttpClient {
             timeoutTask.cancel(false);
             activeCount.decrementAndGet();
             // Without this bound, each thread would keep as many connections as it ever had in use.
-            boolean poolFull =
-                    idleConnections.size() >= Math.ceilDiv(maxConnectionCount, 2 * idleConnectionsByLoop.size());
+            boolean poolFull = idleConnections.size() >= Math.ceilDiv(maxConnectionCount, idleConnectionsByLoop.size());
             if (closed || poolFull || !connection.isReusable(maxIdleNanos)) {
                 connection.close();
             } else {
