@@ -8,6 +8,6 @@
 
 **Fix:** It remembers every versioned restriction. Remembering only those that remove a stored reader was tried first, and missed a guest whom the delayed put adds.
 
-**Test:** `RestoreApiTest.olderPublicWriteBringsBackNoRemovedReader`.
+**Test:** `RestoreApiTest.olderPublicWriteBringsBackNoRemovedReader`. `RestrictionOrderTest` compares random orders of puts, restrictions and unversioned patches with one rule.
 
 **Cost:** The restriction of a refused public put is a write too, and leaves a tombstone for an absent page. `import` omits that one.

@@ -297,6 +297,20 @@ final class ImportFailureTest {
     }
 
     @Test
+    void olderPutUndoesNoRestrictionOfARefusedLine() throws IOException {
+        DocumentWrite publicPut = DocumentWrite.ofText("one").withReaders(List.of("*"));
+        client.putDocument(workspaceId, "a", publicPut.withSourceVersion(1));
+        String line = """
+                {"document_id": "a", "text": "five", "title": "%s", "source_version": 5, "readers": ["hr"]}
+                """.formatted("x".repeat(5000));
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), line));
+        client.putDocument(workspaceId, "a", publicPut.withSourceVersion(3));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
+    }
+
+    @Test
     void tombstoneKeepsTheReadersOfAStaleLineForALaterPut() throws IOException {
         String lines = """
                 {"document_id": "a", "deleted": true, "source_version": 2}

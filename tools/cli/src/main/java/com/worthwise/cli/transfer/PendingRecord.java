@@ -17,6 +17,9 @@ final class PendingRecord {
     int mismatchCount;
     boolean restrictionSent;
 
+    /** The restriction followed a 429, so a final refusal needs another. */
+    boolean restrictedWhileWaiting;
+
     /** The stored document is an earlier line of this import, which a line of an export replaces. */
     boolean replacesEarlierLine;
 

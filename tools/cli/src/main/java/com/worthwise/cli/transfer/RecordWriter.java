@@ -157,7 +157,10 @@ final class RecordWriter {
                     .forEach(refusedReaders::patchReaders);
             List<PendingRecord> refused =
                     pending.stream().filter(this::needsRestriction).toList();
-            refused.forEach(entry -> entry.restrictionSent = true);
+            for (PendingRecord entry : refused) {
+                entry.restrictionSent = true;
+                entry.restrictedWhileWaiting = entry.getResult().status() == 429;
+            }
             refusedReaders.restrictReaders(refused);
             boolean mayWait = outage.recordAttempt(pending.stream()
                             .noneMatch(entry -> entry.getResult().isAcknowledged())
@@ -245,7 +248,8 @@ final class RecordWriter {
     }
 
     private boolean needsRestriction(PendingRecord entry) {
-        return !entry.restrictionSent
+        return (!entry.restrictionSent
+                        || (entry.restrictedWhileWaiting && entry.getResult().status() != 429))
                 && (CONTENT_REFUSALS.contains(entry.getResult().status())
                         || QUOTA_EXCEEDED.equals(entry.getResult().code())
                         || (entry.getResult().status() == 409 && RefusedReaders.hasRestrictions(entry.document)))

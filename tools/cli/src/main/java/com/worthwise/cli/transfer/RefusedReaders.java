@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the readers of records whose restore was refused, as far as that is safe. Thread-safe. */
 final class RefusedReaders {
@@ -22,7 +23,8 @@ final class RefusedReaders {
     private final ImportReport report;
     private final ImportOptions options;
 
-    private record Restriction(PendingRecord entry, WriteOperation operation) {}
+    /** @param isApplied the readers are narrowed, and {@code operation} only stores its source version */
+    private record Restriction(PendingRecord entry, WriteOperation operation, boolean isApplied) {}
 
     RefusedReaders(WorthwiseClient client, ImportedWorkspaces workspaces, ImportReport report, ImportOptions options) {
         this.client = client;
@@ -64,7 +66,8 @@ final class RefusedReaders {
                 document.sourceVersion() == null || options.overwrite()
                         ? operation
                         : operation.withSourceVersion(getFieldSourceVersion(
-                                document, hasRestrictions(document) ? "restrictions" : "readers")));
+                                document, hasRestrictions(document) ? "restrictions" : "readers")),
+                false);
     }
 
     /** A restriction has a higher source version than the readers, so it can be newer than a page that supersedes the record. */
@@ -85,9 +88,7 @@ final class RefusedReaders {
                 return Optional.empty();
             }
             Long ifVersion = result.liveVersion() == 0 ? null : result.liveVersion();
-            return Optional.of(new Restriction(
-                    restriction.entry(),
-                    new WriteOperation(sent.op(), sent.workspaceId(), sent.documentId(), ifVersion, sent.fields())));
+            return Optional.of(new Restriction(restriction.entry(), replaceIfVersion(sent, ifVersion), false));
         }
         if (result.status() == 429 || (result.status() >= 500 && mayWait)) {
             return Optional.of(restriction);
@@ -102,11 +103,29 @@ final class RefusedReaders {
         }
         if (result.isAcknowledged() && !result.unchanged()) {
             workspaces.recordVersion(record.workspaceId(), result.version());
-            report.printNotice(record, "removed the stored page's readers that this line does not allow");
+            if (!restriction.isApplied()) {
+                report.printNotice(record, "removed the stored page's readers that this line does not allow");
+            }
         } else if (!result.isAcknowledged() && result.status() != 410) {
             report.printNotice(record, "cannot restrict the readers of the stored page: " + result.detail());
         }
-        return Optional.empty();
+        // Only a restriction without if_version narrows the older writes that follow. Its source version orders it.
+        WriteOperation sent = restriction.operation();
+        return result.isAcknowledged()
+                        && sent.ifVersion() != null
+                        && sent.fields().sourceVersion() != null
+                        && (!result.unchanged() || mayLeaveTombstone(restriction.entry()))
+                ? Optional.of(new Restriction(restriction.entry(), replaceIfVersion(sent, null), true))
+                : Optional.empty();
+    }
+
+    /** A waiting record will create its page, and a field without a source version would conflict with a tombstone. */
+    private static boolean mayLeaveTombstone(PendingRecord entry) {
+        return !entry.restrictedWhileWaiting && entry.document.fieldSources() == null;
+    }
+
+    private static WriteOperation replaceIfVersion(WriteOperation sent, @Nullable Long ifVersion) {
+        return new WriteOperation(sent.op(), sent.workspaceId(), sent.documentId(), ifVersion, sent.fields());
     }
 
     /**

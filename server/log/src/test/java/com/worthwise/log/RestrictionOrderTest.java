@@ -1,0 +1,122 @@
+package com.worthwise.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.worthwise.log.rows.LogTables;
+import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.Restriction;
+import com.worthwise.protocol.message.StringList;
+import com.worthwise.protocol.message.WriteOperation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The rule: a page has the readers of its newest put, narrowed by every restriction with a higher source version. A write without a source
+ * version replaces them until a newer put, and only the restrictions that arrive after it narrow it.
+ */
+final class RestrictionOrderTest {
+    /** As many as a row remembers exactly. */
+    private static final int RESTRICTION_COUNT = 4;
+
+    private final TestReplica replica = TestReplica.createInitialized(TestReplica.createSimulatedDisk());
+
+    private enum Kind {
+        PUT,
+        RESTRICTION,
+        UNVERSIONED_PATCH
+    }
+
+    private record Write(Kind kind, long sourceVersion, List<String> readers) {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void readersFollowTheRuleAfterEachWriteOfAnyOrder(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int round = 0; round < 250; round++) {
+            ByteString key = Operations.createKey(0, "page " + round);
+            List<Write> writes = createWrites(random);
+            NavigableMap<Long, List<String>> restrictions = new TreeMap<>();
+            List<List<String>> applyingLists = new ArrayList<>();
+            long putVersion = 0;
+            for (Write write : writes) {
+                replica.write(createOperation(key, write));
+                if (write.kind() == Kind.RESTRICTION) {
+                    restrictions.put(write.sourceVersion(), write.readers());
+                    if (write.sourceVersion() > putVersion) {
+                        applyingLists.add(write.readers());
+                    }
+                } else if (write.kind() == Kind.UNVERSIONED_PATCH) {
+                    applyingLists = new ArrayList<>(List.of(write.readers()));
+                } else if (write.sourceVersion() > putVersion) {
+                    putVersion = write.sourceVersion();
+                    applyingLists =
+                            new ArrayList<>(restrictions.tailMap(putVersion).values());
+                    applyingLists.add(write.readers());
+                }
+                if (putVersion > 0) {
+                    assertThat(LogTables.decodeDocument(replica.state.readStoredRow(key))
+                                    .getReaders()
+                                    .getValuesList())
+                            .as("the readers after %s of %s", write, writes)
+                            .containsExactlyInAnyOrderElementsOf(intersectLists(applyingLists));
+                }
+            }
+        }
+    }
+
+    /** A list with {@code *} allows everyone, so it counts only if all have it. */
+    private static Set<String> intersectLists(List<List<String>> lists) {
+        boolean allArePublic = lists.stream().allMatch(readers -> readers.contains("*"));
+        Set<String> allowed = new HashSet<>(List.of("*", "a", "b", "c"));
+        lists.stream().filter(readers -> allArePublic || !readers.contains("*")).forEach(allowed::retainAll);
+        return allowed;
+    }
+
+    private static List<Write> createWrites(SplittableRandom random) {
+        List<Long> versions =
+                new ArrayList<>(LongStream.rangeClosed(1, 9).boxed().toList());
+        Collections.shuffle(versions, random);
+        List<Write> writes = new ArrayList<>();
+        for (long version : versions) {
+            Kind kind = writes.size() < RESTRICTION_COUNT
+                    ? Kind.RESTRICTION
+                    : random.nextInt(3) == 0 ? Kind.UNVERSIONED_PATCH : Kind.PUT;
+            writes.add(new Write(
+                    kind,
+                    version,
+                    Stream.of("*", "a", "b", "c")
+                            .filter(_ -> random.nextInt(3) > 0)
+                            .toList()));
+        }
+        Collections.shuffle(writes, random);
+        return writes;
+    }
+
+    private static WriteOperation createOperation(ByteString key, Write write) {
+        StringList readers =
+                StringList.newBuilder().addAllValues(write.readers()).build();
+        if (write.kind() == Kind.PUT) {
+            WriteOperation.Builder put = Operations.createPut(key, "text").toBuilder();
+            put.getPutBuilder().setReaders(readers);
+            return put.setSourceVersion(write.sourceVersion()).build();
+        }
+        WriteOperation.Builder patch = WriteOperation.newBuilder()
+                .setKey(key)
+                .setPatch(PatchDocument.newBuilder().setReaders(readers));
+        if (write.kind() == Kind.RESTRICTION) {
+            patch.setRestriction(Restriction.newBuilder().setSourceVersion(write.sourceVersion()));
+        }
+        return patch.build();
+    }
+}
