@@ -481,3 +481,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. Second reader: pending |
 | `BackupOwnershipSimulationTest.flushHasTheVectorsOfAVersion*` | The bucket lacks its data objects during the forced recovery | The recovery would otherwise [take the later version from the backup](bugs/recovery-ignores-newer-backup.md), and bring no version back. The assertions are unchanged. Second reader: pending |
 | `BackupCluster.electControllerLeader`, a helper of three tests | It writes its entry at the leader instead of through a gateway | The gateway waited for the isolated voters until they were fenced, so some nodes could never be elected. The assertions are unchanged. Second reader: pending |
+| `SinkTaskTest.recreatedTopicIsReadFromItsStart` | `SinkSimulationTest.recreatedTopicFails*` replaces it | It required [the bug](bugs/sink-misses-recreated-topic.md). The new one also reads the topic from its start, once the offset is set. Second reader: pending |
+| `SinkSimulationTest.taskWithoutMemoryWaits*` | At the quota it requires restricted pages, no delay of another workspace and equal pages afterwards, instead of a failure | The task [no longer needs to fail](bugs/sink-memory-full-of-refused-puts.md). `taskWhoseMemoryIsFullOfPatches*` keeps the former assertion. Second reader: pending |
+| `SinkSimulationTest.expiryIsNoticed*`, `RetentionCheckTest` | The first is now two cases of `expiryOfUnreadRecords*`. The second reads the offset instead of its metadata | The same seeds and polls, and those cases also check the named offset. Second reader: pending |

@@ -56,4 +56,3 @@ Independent testers (models) left these without a script.
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.
 - With a billion chunks, edits took 33 s to become searchable at p99, probably those of the largest workspace. `verify` spent a third of its time on ten key ranges.
 - On nine machines in an overload, a running node was marked `down` 36 s after a zone's return. A cut of 60 s at 6,000 edits/s [missed its limits](admission-control.md#nine-machines) on contended hosts. Neither was traced.
-- An independent tester (a model) showed that the sink left a deleted row public when compaction removed its unread record, and only warned when its topic was deleted and created again. The retention check has changed since, and nobody has repeated the first case.

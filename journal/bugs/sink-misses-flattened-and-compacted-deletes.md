@@ -7,7 +7,8 @@
 **Cause:** A flattened delete has the version of its row's last put. A tombstone has neither a version nor, usually, a workspace.
 
 **Fix:** A row with `__deleted` takes its version plus 1, like any Debezium delete. A tombstone that follows a gap and another key fails the task, and the example's topic is not compacted.
-The sink cannot see a move between workspaces that compaction has removed, or judge a tombstone that is the first record it reads.
+An independent tester (a model) then showed a missed tombstone that was the first record of a task, so the gap now counts from the committed offset.
+A compacted move between workspaces leaves only a gap, which the sink cannot tell from a transaction's marker or a filter.
 
 **Test:** `SinkTaskTest.flattenedDeleteFollowsTheVersionOfItsRow` and `tombstoneWhoseDeleteWasCompactedFailsTheTask`.
 

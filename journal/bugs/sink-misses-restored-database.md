@@ -20,7 +20,8 @@ of its offset with the slot, and Debezium retries a broken stream without a limi
 
 `ResumeFromSlot` keeps the slot before the last published transaction, and stores that one's ID and commit time in the offset. Each new stream must repeat it before any later commit. The example's heartbeat writes a
 logical message, so an idle table has such a commit too. The message has the table's OID, which a restore of the table alone changes. The task fails again at each start, until its offsets are deleted.
-A statement on each connection refuses a lost slot, and `errors.max.retries` ends the stream that `pg_restore --clean` has broken. In the sink, a stale delete in a topic's only partition restricts the page and fails the task.
+A statement on each connection refuses a lost slot, and a table whose OID differs from the publication's comment. `errors.max.retries` alone was tried for the stream that `pg_restore --clean` has broken,
+but each repeated change resets its count. In the sink, a stale delete in a topic's only partition restricts the page and fails the task.
 
 **Open:** A killed worker forgets what it has published since its last flush, which the example now does every 5 s instead of 60. A restore that undoes only that passes: `ResumeFromSlotTest.killedWorker*`.
 A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions.

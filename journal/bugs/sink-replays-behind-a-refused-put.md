@@ -13,10 +13,4 @@ unexplained stale version. With the tester's script, the restrictions took 0.3 a
 
 **Cost:** Up to 2 KiB of metadata in each commit while a change waits.
 
-## Open
-
-- The metadata holds about 500 ranges. After those, or after a refused move, the next task reads every record: `manyRefusedPutsDelayNoOtherWorkspaceAfterARestart`. Listing workspaces instead of ranges would
-  fit, but the task would still read all records.
-- A task stops reading when its waiting pages fill its memory. With 1 GiB and `tasks.max=8`, the tester's 50,000 inserts at 10 writes a second delayed another workspace's restriction by over 180 s:
-  `rateLimitDelaysNoOtherWorkspaceOfATaskWithoutMemory`. The task could keep only a range of offsets for such a workspace, now that [an older write undoes no restriction](older-write-undoes-restriction.md).
-  That replay would also need its own check for backward versions. It was designed this far, and not built.
+[Deferred records](sink-memory-full-of-refused-puts.md) cover what the ranges cannot list.

@@ -13,6 +13,8 @@ interface BrokerOffsets {
     /** Returns the first offset of each partition that retention has not removed. */
     Map<TopicPartition, Long> readStartOffsets(Set<TopicPartition> partitions);
 
+    Map<TopicPartition, Long> readEndOffsets(Set<TopicPartition> partitions);
+
     /** Returns the consumer's next offset, which has also passed transaction markers and filtered records. */
     long getPosition(TopicPartition partition);
 

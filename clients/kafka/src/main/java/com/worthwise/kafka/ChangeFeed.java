@@ -31,6 +31,13 @@ final class ChangeFeed {
     /** Bounds the time for which retries delay new records. */
     private static final int MAX_RETRY_COUNT = 1000;
 
+    private static final long MAX_RETRY_BYTES = 16 << 20;
+
+    /** Retries that are refused again take at most a fifth of the task's time. */
+    private static final int RETRY_PAUSE_FACTOR = 4;
+
+    private static final long MAX_RETRY_PAUSE_MILLIS = 5000;
+
     private static final long WARNING_INTERVAL_MILLIS = 10_000;
 
     private final ChangeWriter writer;
@@ -41,6 +48,7 @@ final class ChangeFeed {
     private final BiConsumer<SinkRecord, DataException> invalidRecordHandler;
     private final Runnable commitRequester;
     private long restrictionRetryMillis;
+    private long retryPauseEndMillis;
     private long warningMillis;
 
     /** @param invalidRecordHandler throws to fail the task, in which case the record's offset is not committed */
@@ -59,6 +67,7 @@ final class ChangeFeed {
         this.invalidRecordHandler = invalidRecordHandler;
         this.commitRequester = commitRequester;
         restrictionRetryMillis = monotonicMillis.getAsLong();
+        retryPauseEndMillis = restrictionRetryMillis;
         warningMillis = restrictionRetryMillis;
     }
 
@@ -95,13 +104,22 @@ final class ChangeFeed {
         if (monotonicMillis.getAsLong() >= restrictionRetryMillis) {
             restrictPages(pending.rotateUnrestricted(MAX_RETRY_COUNT));
         }
+        long startMillis = monotonicMillis.getAsLong();
+        if (startMillis < retryPauseEndMillis) {
+            return;
+        }
         Map<RetryQueue, List<PendingChange>> attempts =
-                pending.rotateDueQueues(MAX_RETRY_COUNT, monotonicMillis.getAsLong());
-        Iterator<Outcome> outcomes = writer.writeChanges(attempts.values().stream()
-                        .flatMap(List::stream)
-                        .map(PendingChange::getChange)
-                        .toList())
-                .iterator();
+                pending.rotateDueQueues(MAX_RETRY_COUNT, MAX_RETRY_BYTES, startMillis);
+        List<Outcome> results = writer.writeChanges(attempts.values().stream()
+                .flatMap(List::stream)
+                .map(PendingChange::getChange)
+                .toList());
+        long endMillis = monotonicMillis.getAsLong();
+        long refusedMillis = (endMillis - startMillis)
+                * results.stream().filter(ChangeFeed::needsRetry).count()
+                / Math.max(1, results.size());
+        retryPauseEndMillis = endMillis + Math.min(RETRY_PAUSE_FACTOR * refusedMillis, MAX_RETRY_PAUSE_MILLIS);
+        Iterator<Outcome> outcomes = results.iterator();
         List<PendingChange> added = new ArrayList<>();
         attempts.forEach((queue, entries) -> {
             int refusedCount = 0;
@@ -132,9 +150,16 @@ final class ChangeFeed {
         restrictPages(added);
     }
 
+    /** Returns the earliest time at which {@link #retryChanges} would send a change, or {@code Long.MAX_VALUE}. */
+    long findNextRetryMillis() {
+        return Math.max(retryPauseEndMillis, pending.findNextRetryMillis());
+    }
+
     /** Restricts the pages whose versions went backwards, and then throws {@link ConnectException}. */
     void checkVersions(Predicate<TopicPartition> hasEnded) {
-        List<ReplayTracker.StaleChange> overdue = replays.listOverdueChanges(hasEnded);
+        List<ReplayTracker.StaleChange> overdue = replays.listOverdueChanges(hasEnded).stream()
+                .filter(Predicate.not(this::awaitsReplay))
+                .toList();
         if (overdue.isEmpty()) {
             return;
         }
@@ -147,6 +172,12 @@ final class ChangeFeed {
                     + " offset=" + first.firstOffset() + " got version=" + first.version() + ", but has "
                     + first.storedVersion());
         }
+    }
+
+    /** Returns true if the successor of {@code stale} can be among the deferred records. */
+    boolean awaitsReplay(ReplayTracker.StaleChange stale) {
+        return pending.getDeferredRecords(stale.partition())
+                .isReplaying(stale.restriction().workspaceId(), stale.firstOffset());
     }
 
     /** Returns an outcome for each change but those that a pending one supersedes, which could undo its restriction. */
@@ -312,12 +343,10 @@ final class ChangeFeed {
         }
     }
 
-    /** A patch finds no page while the put before it is pending. */
+    /** A patch finds no page while the put before it is pending or deferred. */
     private boolean needsRetry(PageChange change, Outcome outcome) {
         return needsRetry(outcome)
-                || (change.hasOperation("patch")
-                        && outcome.code().equals("not_found")
-                        && pending.findChange(change.page(), Kind.PUT) != null);
+                || (change.hasOperation("patch") && outcome.code().equals("not_found") && pending.mayFollowPut(change));
     }
 
     private static boolean needsRetry(Outcome outcome) {

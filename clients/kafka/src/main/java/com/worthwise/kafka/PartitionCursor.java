@@ -1,5 +1,6 @@
 package com.worthwise.kafka;
 
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
@@ -23,7 +24,7 @@ final class PartitionCursor {
     private static final int END_PROBE_COUNT = 3;
 
     /** A seek discards the fetched records, so it is slower than reading fewer than these. */
-    private static final long MIN_SKIP_COUNT = 1000;
+    static final long MIN_SKIP_COUNT = 1000;
 
     private enum Mode {
         READING,
@@ -41,14 +42,20 @@ final class PartitionCursor {
     /** The lowest offset that the worker can deliver next. */
     private long position;
 
-    private @Nullable SinkRecord lastNewRecord;
+    /** The offset and the key that precede the next new record. The key is null if this task has not read it. */
+    private long previousOffset;
+
+    private @Nullable Object previousKey;
     private boolean awaitsSeek;
     private long reloadStartMillis;
     private long reloadEndPollMillis;
+    private long reloadEndOffset = -1;
     private long idleStartPollMillis;
     private int probeCount;
 
-    PartitionCursor(TopicPartition partition, SinkTaskContext context, long firstOffset) {
+    /** {@code expectedOffset} is the first retained offset that the consumer was to read. */
+    PartitionCursor(TopicPartition partition, SinkTaskContext context, long expectedOffset, long firstOffset) {
+        previousOffset = expectedOffset - 1;
         this.partition = partition;
         this.context = context;
         nextOffset = firstOffset;
@@ -73,14 +80,19 @@ final class PartitionCursor {
         return probeCount >= END_PROBE_COUNT;
     }
 
+    /** Returns true if no record is missing between the last new one and the next, at {@code offset}. */
+    boolean isContiguous(long offset) {
+        return offset <= previousOffset + 1;
+    }
+
     /** Takes each new {@code record}, and returns true if it is a tombstone and the record with its key before it is missing. */
     boolean followsRemovedRecord(SinkRecord record) {
-        SinkRecord previous = lastNewRecord;
-        lastNewRecord = record;
-        return record.value() == null
-                && previous != null
-                && record.originalKafkaOffset() > previous.originalKafkaOffset() + 1
-                && !Objects.equals(record.key(), previous.key());
+        boolean isMissing = record.value() == null
+                && !isContiguous(record.originalKafkaOffset())
+                && !Objects.equals(record.key(), previousKey);
+        previousOffset = record.originalKafkaOffset();
+        previousKey = record.key();
+        return isMissing;
     }
 
     /** Records that the task has accepted a batch whose last record in this partition has {@code lastOffset}. */
@@ -109,30 +121,40 @@ final class PartitionCursor {
         return mode == Mode.READING;
     }
 
+    boolean isReloading() {
+        return mode == Mode.RELOADING;
+    }
+
     boolean mayStartReload(long pollMillis) {
         return isReading() && pollMillis >= reloadEndPollMillis + RELOAD_MILLIS;
     }
 
-    void startReload(long offset) {
+    /** Returns the selected one of {@code offsets}. They take turns, because a reload may be too short to reach the next. */
+    long startReload(NavigableSet<Long> offsets) {
+        long offset = Objects.requireNonNullElse(offsets.higher(reloadEndOffset), offsets.first());
         mode = Mode.RELOADING;
         awaitsSeek = true;
         seekOffset(offset);
+        reloadEndOffset = nextOffset;
+        return offset;
     }
 
     /** Returns to the new records if a reload has had its time, or is not {@code useful} any more. */
     void limitReload(boolean useful, long nowMillis, long pollMillis) {
         if (mode == Mode.RELOADING && (!useful || (!awaitsSeek && nowMillis >= reloadStartMillis + RELOAD_MILLIS))) {
             awaitsSeek = false;
+            reloadEndOffset = position;
             seekOffset(nextOffset);
             finishExcursion(pollMillis);
         }
     }
 
-    /** Moves past the records before {@code offset}, which an earlier task has finished, if there are many. */
+    /** Moves past the records before {@code offset}, which an earlier task has finished or restricted, if there are many. */
     void skipRecords(long offset) {
         if (isReading() && offset - nextOffset >= MIN_SKIP_COUNT) {
             nextOffset = offset;
-            lastNewRecord = null;
+            previousOffset = offset - 1;
+            previousKey = null;
             seekOffset(offset);
         }
     }

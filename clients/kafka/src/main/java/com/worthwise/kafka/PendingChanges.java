@@ -2,18 +2,23 @@ package com.worthwise.kafka;
 
 import com.worthwise.kafka.PageChange.PageId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -23,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest unfinished change of each page and kind. Above {@code maxBytes}, changes whose pages are restricted are evicted: only their
- * offsets remain, and they are read from the topic again when their queue has drained.
+ * offsets remain, and they are read from the topic again when their queue has drained. If those do not fit either, they become {@link
+ * DeferredRecords}.
  */
 final class PendingChanges {
     /** The heap that an evicted change occupies. */
@@ -33,6 +39,7 @@ final class PendingChanges {
     private final Map<PendingChange.Key, PendingChange> changesByKey = new HashMap<>();
     private final SequencedSet<PendingChange> unrestricted = new LinkedHashSet<>();
     private final SequencedMap<RetryQueue.Key, RetryQueue> queues = new LinkedHashMap<>();
+    private final Map<TopicPartition, DeferredRecords> deferredByPartition = new HashMap<>();
     private long loadedBytes;
 
     PendingChanges(long maxBytes) {
@@ -53,6 +60,22 @@ final class PendingChanges {
         return changesByKey.get(new PendingChange.Key(page, kind));
     }
 
+    DeferredRecords getDeferredRecords(TopicPartition partition) {
+        return deferredByPartition.computeIfAbsent(partition, _ -> new DeferredRecords());
+    }
+
+    /** Returns true if a put before {@code change} may still create its page. */
+    boolean mayFollowPut(PageChange change) {
+        return findChange(change.page(), PendingChange.Kind.PUT) != null
+                || getDeferredRecords(change.getPartition())
+                        .containsWorkspace(change.page().workspaceId());
+    }
+
+    void removePartition(TopicPartition partition) {
+        removeChanges(pending -> pending.partition.equals(partition));
+        deferredByPartition.remove(partition);
+    }
+
     boolean containsChange(PendingChange pending) {
         return pending.equals(changesByKey.get(pending.key));
     }
@@ -62,12 +85,19 @@ final class PendingChanges {
         return queues.get(RetryQueue.Key.fromChange(change));
     }
 
-    /** Returns the largest queue that waits for a quota, if such queues alone make this {@link #isFull}. */
+    /** Returns the largest queue that waits for a quota, if the puts and patches of such workspaces alone make this {@link #isFull}. */
     Optional<RetryQueue> findBlockingQuota() {
         List<RetryQueue> blocked = queues.values().stream()
                 .filter(queue -> queue.lastRefusal.code().equals("quota_exceeded"))
                 .toList();
-        return blocked.stream().mapToLong(RetryQueue::countChanges).sum() * EVICTED_BYTES > maxBytes
+        Set<String> workspaceIds =
+                blocked.stream().map(queue -> queue.key.workspaceId()).collect(Collectors.toSet());
+        long blockedCount = queues.values().stream()
+                .filter(queue -> workspaceIds.contains(queue.key.workspaceId())
+                        && (queue.key.put() || queue.lastRefusal.code().equals("not_found")))
+                .mapToLong(RetryQueue::countChanges)
+                .sum();
+        return blockedCount * EVICTED_BYTES > maxBytes
                 ? blocked.stream().max(Comparator.comparingInt(RetryQueue::countChanges))
                 : Optional.empty();
     }
@@ -140,17 +170,22 @@ final class PendingChanges {
         unrestricted.remove(pending);
     }
 
-    /** Returns the next attempt of each queue that is due, up to {@code limit} changes in all. Those queues move behind the others. */
-    Map<RetryQueue, List<PendingChange>> rotateDueQueues(int limit, long nowMillis) {
+    /**
+     * Returns the next attempt of each queue that is due, until they have {@code maxCount} changes or {@code maxAttemptBytes} in all.
+     * Those queues move behind the others.
+     */
+    Map<RetryQueue, List<PendingChange>> rotateDueQueues(int maxCount, long maxAttemptBytes, long nowMillis) {
         Map<RetryQueue, List<PendingChange>> attempts = new LinkedHashMap<>();
-        int remainingCount = limit;
+        int remainingCount = maxCount;
+        long remainingBytes = maxAttemptBytes;
         for (RetryQueue queue : queues.values()) {
-            if (remainingCount > 0 && queue.retryMillis <= nowMillis && !queue.loaded.isEmpty()) {
-                List<PendingChange> attempt = queue.loaded.stream()
-                        .limit(Math.min(queue.attemptSize, remainingCount))
-                        .toList();
-                attempts.put(queue, attempt);
-                remainingCount -= attempt.size();
+            Iterator<PendingChange> changes = queue.loaded.iterator();
+            int count = queue.retryMillis <= nowMillis ? queue.attemptSize : 0;
+            for (; count > 0 && remainingCount > 0 && remainingBytes > 0 && changes.hasNext(); count--) {
+                PendingChange pending = changes.next();
+                attempts.computeIfAbsent(queue, _ -> new ArrayList<>()).add(pending);
+                remainingCount--;
+                remainingBytes -= pending.sizeBytes;
             }
         }
         attempts.keySet().forEach(queue -> queues.putLast(queue.key, queue));
@@ -167,14 +202,14 @@ final class PendingChanges {
     }
 
     Map<TopicPartition, Long> findFirstOffsets() {
-        return findFirstOffsets(changesByKey.values().stream(), PendingChange::getResumeOffset);
+        return addDeferredOffsets(findFirstOffsets(changesByKey.values().stream(), PendingChange::getResumeOffset));
     }
 
     /** Returns the first offset in each partition from which a task that takes over must read every record. */
     Map<TopicPartition, Long> findReplayOffsets() {
-        return findFirstOffsets(
+        return addDeferredOffsets(findFirstOffsets(
                 changesByKey.values().stream().filter(pending -> !pending.isResumableAlone()),
-                PendingChange::getResumeOffset);
+                PendingChange::getResumeOffset));
     }
 
     /** Returns the first offset in each partition of a delete, or of a change whose page is not restricted. */
@@ -191,6 +226,38 @@ final class PendingChanges {
                 .collect(Collectors.groupingBy(
                         pending -> pending.partition,
                         Collectors.mapping(pending -> pending.offset, Collectors.toCollection(TreeSet::new))));
+    }
+
+    /** Returns the {@link DeferredRecords#getWorkspaceBit} of each pending or deferred change of each partition. */
+    Map<TopicPartition, BitSet> listWorkspaces() {
+        Map<TopicPartition, BitSet> workspaces = new HashMap<>();
+        deferredByPartition.forEach((partition, deferred) -> workspaces.put(partition, deferred.listWorkspaces()));
+        changesByKey
+                .values()
+                .forEach(pending -> workspaces
+                        .computeIfAbsent(pending.partition, _ -> new BitSet())
+                        .set(DeferredRecords.getWorkspaceBit(pending.key.page().workspaceId())));
+        return workspaces;
+    }
+
+    /** Defers the later half of each queue's evicted puts, if the task {@link #isFull}. The earlier half ensures its progress. */
+    void deferChanges() {
+        if (!isFull()) {
+            return;
+        }
+        for (RetryQueue queue : List.copyOf(queues.values())) {
+            // The fence of a patch must know that a put waits.
+            List<PendingChange> puts = queue.evicted.stream()
+                    .filter(pending -> pending.key.kind() == PendingChange.Kind.PUT
+                            && findChange(pending.key.page(), PendingChange.Kind.PATCH) == null)
+                    .sorted(Comparator.<PendingChange>comparingLong(pending -> pending.offset)
+                            .thenComparingInt(pending -> pending.partition.partition()))
+                    .toList();
+            for (PendingChange pending : puts.subList(puts.size() / 2, puts.size())) {
+                getDeferredRecords(pending.partition).addWorkspace(queue.key.workspaceId(), pending.getResumeOffset());
+                removeChange(pending);
+            }
+        }
     }
 
     /** Evicts the last changes of each queue that exceeds its share of {@code maxBytes}. A queue keeps one while memory allows. */
@@ -217,28 +284,42 @@ final class PendingChanges {
         }
     }
 
-    /** Returns the first offset in each partition of the evicted changes whose queues use at most half of their share. */
-    Map<TopicPartition, Long> findReloadOffsets() {
-        return findFirstOffsets(
-                queues.values().stream()
-                        .filter(queue -> queue.loadedBytes <= getShareBytes() / 2)
-                        .flatMap(queue -> queue.evicted.stream()),
-                pending -> pending.offset);
+    /** Returns the offsets in each partition at which the evicted or deferred changes of a queue start, if it uses at most half of its share. */
+    Map<TopicPartition, NavigableSet<Long>> listReloadOffsets() {
+        Map<TopicPartition, NavigableSet<Long>> offsets = new HashMap<>();
+        BiConsumer<TopicPartition, Long> addOffset = (partition, offset) ->
+                offsets.computeIfAbsent(partition, _ -> new TreeSet<>()).add(offset);
+        queues.values().stream()
+                .filter(this::isHalfEmpty)
+                .forEach(queue -> findFirstOffsets(queue.evicted.stream(), pending -> pending.offset)
+                        .forEach(addOffset));
+        deferredByPartition.forEach((partition, deferred) -> deferred.listOffsets(
+                        workspaceId -> !isFull() && isHalfEmpty(queues.get(new RetryQueue.Key(workspaceId, true))))
+                .forEach(offset -> addOffset.accept(partition, offset)));
+        return offsets;
     }
 
     boolean canReloadChanges() {
         return queues.values().stream().anyMatch(queue -> !queue.evicted.isEmpty() && hasCapacity(queue));
     }
 
-    /** Takes {@code change}, which has been read again, if it is evicted and its queue has capacity. */
-    void reloadChange(PageChange change) {
+    /** Takes {@code change}, which has been read again. Returns true if it was deferred, and must now be applied like a new one. */
+    boolean reloadChange(PageChange change) {
         PendingChange pending = changesByKey.get(PendingChange.Key.fromChange(change));
         if (pending == null
-                || pending.change != null
                 || pending.offset != change.getOffset()
                 || !pending.partition.equals(change.getPartition())) {
-            return;
+            RetryQueue queue = queues.get(new RetryQueue.Key(change.page().workspaceId(), true));
+            return getDeferredRecords(change.getPartition())
+                    .acceptChange(change, !isFull() && (queue == null || hasCapacity(queue)));
         }
+        if (pending.change == null) {
+            loadChange(pending, change);
+        }
+        return false;
+    }
+
+    private void loadChange(PendingChange pending, PageChange change) {
         RetryQueue queue = Objects.requireNonNull(pending.queue);
         if (hasCapacity(queue)) {
             if (queue.loaded.isEmpty()) {
@@ -255,6 +336,16 @@ final class PendingChanges {
 
     private boolean hasCapacity(RetryQueue queue) {
         return queue.loadedBytes < getShareBytes();
+    }
+
+    private boolean isHalfEmpty(@Nullable RetryQueue queue) {
+        return queue == null || queue.loadedBytes <= getShareBytes() / 2;
+    }
+
+    private Map<TopicPartition, Long> addDeferredOffsets(Map<TopicPartition, Long> offsets) {
+        deferredByPartition.forEach((partition, deferred) ->
+                deferred.listOffsets(_ -> true).forEach(offset -> offsets.merge(partition, offset, Math::min)));
+        return offsets;
     }
 
     private long getShareBytes() {

@@ -1,20 +1,14 @@
 package com.worthwise.kafka;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.jspecify.annotations.Nullable;
 
 /** Throws {@link ConnectException} if retention has removed a record whose page may not be restricted. */
 final class RetentionCheck {
-    private static final Pattern METADATA_SUFFIX = Pattern.compile("restricted:(\\d{1,18})$");
-
     private final BrokerOffsets broker;
 
     /** Each record below this offset has been read, and is finished or pending, or an earlier task has restricted its page. */
@@ -24,24 +18,10 @@ final class RetentionCheck {
         this.broker = broker;
     }
 
-    /** Returns {@code metadata} without the part that {@link #formatMetadata} has written. */
-    static String removeSuffix(String metadata) {
-        return METADATA_SUFFIX.matcher(metadata).replaceFirst("");
-    }
-
-    /** The broker removes the offsets of a stopped connector too, so an absent one counts as 0. */
-    void addPartition(TopicPartition partition, @Nullable OffsetAndMetadata committed, long startOffset) {
-        long readOffset = 0;
-        if (committed != null) {
-            Matcher suffix = METADATA_SUFFIX.matcher(committed.metadata());
-            readOffset = Math.max(committed.offset(), suffix.find() ? Long.parseLong(suffix.group(1)) : 0);
-        }
+    /** The broker removes the offsets of a stopped connector too, so {@code readOffset} is 0 if there is none. */
+    void addPartition(TopicPartition partition, long readOffset, long startOffset) {
         readOffsets.put(partition, readOffset);
         requireRetained(partition, startOffset);
-    }
-
-    void resetPartition(TopicPartition partition, long offset) {
-        readOffsets.put(partition, offset);
     }
 
     void removePartition(TopicPartition partition) {
@@ -69,21 +49,31 @@ final class RetentionCheck {
         positions.forEach(this::recordRead);
     }
 
-    /** @param unrestrictedOffset the first offset that a task which takes over must read to restrict a page, or null */
-    String formatMetadata(TopicPartition partition, long committedOffset, @Nullable Long unrestrictedOffset) {
-        long offset = Math.min(
-                readOffsets.getOrDefault(partition, 0L),
-                Objects.requireNonNullElse(unrestrictedOffset, Long.MAX_VALUE));
-        return offset > committedOffset ? "restricted:" + offset : "";
+    /** Returns the partitions that end before their read offset, because they were truncated or created again. */
+    List<TopicPartition> listTruncatedPartitions() {
+        Map<TopicPartition, Long> endOffsets = broker.readEndOffsets(Set.copyOf(readOffsets.keySet()));
+        return readOffsets.keySet().stream()
+                .filter(partition -> endOffsets.getOrDefault(partition, Long.MAX_VALUE) < getReadOffset(partition))
+                .toList();
+    }
+
+    long getReadOffset(TopicPartition partition) {
+        return readOffsets.getOrDefault(partition, 0L);
+    }
+
+    static ConnectException createLossError(String cause, long resumeOffset) {
+        return new ConnectException(cause + ", so restricted and deleted rows may be searchable;"
+                + " set the stopped connector's offset to " + resumeOffset
+                + ", publish the rows again, and delete the pages without a row");
     }
 
     private void requireRetained(TopicPartition partition, long startOffset) {
         long readOffset = readOffsets.getOrDefault(partition, startOffset);
         if (startOffset > readOffset) {
-            throw new ConnectException("retention has removed the unread records of partition=" + partition
-                    + " from offset=" + readOffset + " to " + startOffset
-                    + ", so restricted and deleted rows may be searchable; set the stopped connector's offset to "
-                    + startOffset + ", publish the rows again, and delete the pages without a row");
+            throw createLossError(
+                    "retention has removed the unread records of partition=" + partition + " from offset=" + readOffset
+                            + " to " + startOffset,
+                    startOffset);
         }
     }
 }

@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -27,6 +29,8 @@ import org.slf4j.LoggerFactory;
 /** The state of a started task: which records are new, where the consumer reads next, and which offsets may be committed. */
 final class SinkSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SinkSession.class);
+    private static final String DROPPED_RECORD_CAUSE = "the worker may have dropped the record before it;"
+            + " replace errors.tolerance=all by worthwise.skip.invalid=true";
     private static final long RETENTION_CHECK_INTERVAL_MILLIS = 10_000;
 
     /** @param maxPendingBytes see {@link PendingChanges} */
@@ -49,10 +53,15 @@ final class SinkSession {
     private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
 
     /** From the committed offset of each partition that {@link #openPartitions} has checked. */
-    private final Map<TopicPartition, FinishedRanges> inheritedRanges = new HashMap<>();
+    private final Map<TopicPartition, OffsetMetadata> inheritedMetadata = new HashMap<>();
 
     /** Of the partitions that have no cursor yet. */
     private final Map<TopicPartition, Long> committedOffsetsByPartition = new HashMap<>();
+
+    /** Of the same partitions: the first retained offset from the committed one. */
+    private final Map<TopicPartition, Long> expectedOffsetsByPartition = new HashMap<>();
+
+    private final Set<TopicPartition> truncatedPartitions = new HashSet<>();
 
     /** The worker keeps a partition paused if it is assigned to this task again. */
     private final Set<TopicPartition> pausedPartitions = new HashSet<>();
@@ -92,12 +101,13 @@ final class SinkSession {
             feed.retryChanges();
             feed.checkVersions(partition -> getCursor(partition).hasEnded());
             pending.evictChanges();
+            pending.deferChanges();
             positionConsumer();
         } finally {
             returnMillis = monotonicMillis.getAsLong();
             // The worker calls put after each poll, also without records.
             long retryMillis = Math.clamp(
-                    pending.findNextRetryMillis(), returnMillis + 1, returnMillis + RetryQueue.MAX_DELAY_MILLIS);
+                    feed.findNextRetryMillis(), returnMillis + 1, returnMillis + RetryQueue.MAX_DELAY_MILLIS);
             context.timeout(retryMillis - returnMillis);
         }
     }
@@ -108,16 +118,23 @@ final class SinkSession {
         Map<TopicPartition, Long> firstOffsets = pending.findFirstOffsets();
         Map<TopicPartition, Long> replayOffsets = pending.findReplayOffsets();
         Map<TopicPartition, Long> unrestrictedOffsets = pending.findUnrestrictedOffsets();
-        replays.findFirstOffsets().forEach((partition, offset) -> {
+        replays.findFirstOffsets(_ -> true).forEach((partition, offset) -> {
             firstOffsets.merge(partition, offset, Math::min);
             replayOffsets.merge(partition, offset, Math::min);
-            unrestrictedOffsets.merge(partition, offset, Math::min);
         });
+        replays.findFirstOffsets(Predicate.not(feed::awaitsReplay))
+                .forEach((partition, offset) -> unrestrictedOffsets.merge(partition, offset, Math::min));
         Map<TopicPartition, SortedSet<Long>> pendingOffsets = pending.listOffsets();
+        Map<TopicPartition, BitSet> waitingWorkspaces = pending.listWorkspaces();
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         workerOffsets.forEach((partition, workerOffset) -> {
             PartitionCursor cursor = cursors.get(partition);
-            if (cursor != null) {
+            OffsetMetadata inherited = getInheritedMetadata(partition);
+            long restrictedOffset = Math.min(
+                    retention.getReadOffset(partition), unrestrictedOffsets.getOrDefault(partition, Long.MAX_VALUE));
+            if (truncatedPartitions.contains(partition)) {
+                offsets.put(partition, new OffsetAndMetadata(0, OffsetMetadata.TRUNCATED));
+            } else if (cursor != null) {
                 long nextOffset = cursor.getNextOffset();
                 long offset = Math.min(
                         Math.min(nextOffset, firstOffsets.getOrDefault(partition, nextOffset)), workerOffset.offset());
@@ -126,44 +143,59 @@ final class SinkSession {
                         Math.min(nextOffset, replayOffsets.getOrDefault(partition, nextOffset)),
                         pendingOffsets.getOrDefault(partition, new TreeSet<>()));
                 if (!replayOffsets.containsKey(partition)) {
-                    ranges = ranges.appendRanges(getInheritedRanges(partition), nextOffset);
+                    ranges = ranges.appendRanges(inherited.finishedRanges(), nextOffset);
                 }
-                offsets.put(
-                        partition,
-                        new OffsetAndMetadata(
-                                offset,
-                                ranges.formatMetadata()
-                                        + retention.formatMetadata(
-                                                partition, offset, unrestrictedOffsets.get(partition))));
+                BitSet workspaces = waitingWorkspaces.getOrDefault(partition, new BitSet());
+                if (nextOffset < inherited.restrictedOffset()) {
+                    workspaces.or(inherited.waitingWorkspaces());
+                }
+                offsets.put(partition, createOffset(partition, offset, ranges, restrictedOffset, workspaces));
             } else if (committedOffsetsByPartition.containsKey(partition)) {
                 // The worker would commit this offset without its metadata.
                 offsets.put(
                         partition,
-                        new OffsetAndMetadata(
+                        createOffset(
+                                partition,
                                 committedOffsetsByPartition.get(partition),
-                                getInheritedRanges(partition).formatMetadata()
-                                        + retention.formatMetadata(
-                                                partition, committedOffsetsByPartition.get(partition), null)));
+                                inherited.finishedRanges(),
+                                restrictedOffset,
+                                inherited.waitingWorkspaces()));
             }
         });
         return offsets;
     }
 
+    private OffsetAndMetadata createOffset(
+            TopicPartition partition,
+            long offset,
+            FinishedRanges ranges,
+            long restrictedOffset,
+            BitSet waitingWorkspaces) {
+        return new OffsetAndMetadata(
+                offset,
+                new OffsetMetadata(
+                                ranges,
+                                restrictedOffset > offset ? restrictedOffset : 0,
+                                waitingWorkspaces,
+                                replays.findWatermark(partition))
+                        .formatMetadata());
+    }
+
     /** Forgets {@code partition}, which its next task reads from the committed offset. */
     void removePartition(TopicPartition partition) {
         retention.removePartition(partition);
-        inheritedRanges.remove(partition);
+        inheritedMetadata.remove(partition);
         committedOffsetsByPartition.remove(partition);
-        if (cursors.remove(partition) != null) {
-            pending.removeChanges(entry -> entry.partition.equals(partition));
-            replays.removePartition(partition);
-        }
+        expectedOffsetsByPartition.remove(partition);
+        cursors.remove(partition);
+        pending.removePartition(partition);
+        replays.removePartition(partition);
     }
 
     /** Reads the committed offsets of the newly assigned partitions. */
     private void openPartitions() {
         Set<TopicPartition> partitions = new HashSet<>(context.assignment());
-        partitions.removeAll(inheritedRanges.keySet());
+        partitions.removeAll(inheritedMetadata.keySet());
         if (partitions.isEmpty()) {
             return;
         }
@@ -172,11 +204,16 @@ final class SinkSession {
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata committed = committedOffsets.get(partition);
             long startOffset = Objects.requireNonNull(startOffsets.get(partition));
-            retention.addPartition(partition, committed, startOffset);
-            FinishedRanges ranges = FinishedRanges.NONE;
+            if (committed != null && committed.metadata().equals(OffsetMetadata.TRUNCATED)) {
+                failForTruncation(List.of(partition));
+            }
+            OffsetMetadata metadata =
+                    committed == null ? OffsetMetadata.NONE : OffsetMetadata.parseMetadata(committed.metadata());
+            long committedOffset = committed == null ? 0 : committed.offset();
+            retention.addPartition(partition, Math.max(committedOffset, metadata.restrictedOffset()), startOffset);
+            expectedOffsetsByPartition.put(partition, Math.max(committedOffset, startOffset));
             if (committed != null) {
-                ranges = FinishedRanges.parseMetadata(RetentionCheck.removeSuffix(committed.metadata()));
-                if (startOffset > ranges.skipRanges(committed.offset())) {
+                if (startOffset > metadata.finishedRanges().skipRanges(committedOffset)) {
                     LOGGER.error(
                             "retention has removed refused changes before partition={} offset={}."
                                     + " Their pages stay restricted until their rows change",
@@ -185,7 +222,9 @@ final class SinkSession {
                 }
                 committedOffsetsByPartition.put(partition, committed.offset());
             }
-            inheritedRanges.put(partition, ranges);
+            Optional.ofNullable(metadata.watermark())
+                    .ifPresent(watermark -> replays.raiseWatermark(partition, watermark));
+            inheritedMetadata.put(partition, metadata);
         }
     }
 
@@ -194,12 +233,38 @@ final class SinkSession {
             return;
         }
         try {
+            failForTruncation(retention.listTruncatedPartitions());
+            if (settings.requiresEveryOffset()) {
+                context.assignment().forEach(this::checkLastRecord);
+            }
             retention.checkPartitions();
         } catch (RetriableException e) {
             // The batch is accepted, so the worker must not deliver it again.
             LOGGER.warn("cannot check for expired records: {}", e.getMessage());
         }
         retentionCheckMillis = monotonicMillis.getAsLong() + RETENTION_CHECK_INTERVAL_MILLIS;
+    }
+
+    /** Notices a dropped record that no other follows. */
+    private void checkLastRecord(TopicPartition partition) {
+        PartitionCursor cursor = cursors.get(partition);
+        long position = broker.getPosition(partition);
+        if (position
+                > (cursor == null
+                        ? expectedOffsetsByPartition.getOrDefault(partition, position)
+                        : cursor.getNextOffset())) {
+            retention.checkGap(partition, position);
+            throw new ConnectException(
+                    "partition=" + partition + " is at offset=" + position + ", and " + DROPPED_RECORD_CAUSE);
+        }
+    }
+
+    /** Does nothing if {@code partitions} is empty. The worker's last commit marks them, so that each restart fails too. */
+    private void failForTruncation(List<TopicPartition> partitions) {
+        if (truncatedPartitions.addAll(partitions)) {
+            throw RetentionCheck.createLossError(
+                    "partitions=" + partitions + " were truncated or recreated, possibly with unread records", 0);
+        }
     }
 
     /** A cursor advances only when each change of its records is finished or pending. */
@@ -222,16 +287,20 @@ final class SinkSession {
             boolean isOnlyPartition = Objects.equals(partitionCounts.get(partition.topic()), 1);
             lastOffsets.put(partition, offset);
             try {
-                if (offset >= getCursor(partition).getNextOffset()) {
-                    if (settings.debezium() && getCursor(partition).followsRemovedRecord(record)) {
-                        throw new DataException(
-                                "the delete event before this tombstone is missing; the topic must not be compacted");
+                boolean isNew = offset >= getCursor(partition).getNextOffset();
+                if (settings.requiresEveryOffset() && !getCursor(partition).isContiguous(offset)) {
+                    throw new DataException(DROPPED_RECORD_CAUSE);
+                }
+                if (isNew && settings.debezium() && getCursor(partition).followsRemovedRecord(record)) {
+                    throw new DataException(
+                            "the delete event before this tombstone is missing; the topic must not be compacted");
+                }
+                if (getInheritedMetadata(partition).finishedRanges().skipRanges(offset) == offset) {
+                    for (PageChange change : mapper.mapRecord(record, isOnlyPartition)) {
+                        if (isNew || pending.reloadChange(change)) {
+                            changes.add(change);
+                        }
                     }
-                    if (getInheritedRanges(partition).skipRanges(offset) == offset) {
-                        changes.addAll(mapper.mapRecord(record, isOnlyPartition));
-                    }
-                } else {
-                    mapper.mapRecord(record, isOnlyPartition).forEach(pending::reloadChange);
                 }
             } catch (DataException e) {
                 unidentifiedRecords.add(PageChange.describeRecord(record) + ": " + e.getMessage());
@@ -242,9 +311,12 @@ final class SinkSession {
         if (!unidentifiedRecords.isEmpty()) {
             throw new ConnectException("cannot identify the page of " + unidentifiedRecords.getFirst());
         }
-        lastOffsets.forEach((partition, offset) ->
-                getCursor(partition).recordBatch(offset, monotonicMillis.getAsLong(), pollMillis));
-        lastOffsets.forEach((partition, offset) -> retention.recordRead(partition, offset + 1));
+        lastOffsets.forEach((partition, offset) -> {
+            PartitionCursor cursor = getCursor(partition);
+            pending.getDeferredRecords(partition).recordBatch(offset + 1, cursor.getNextOffset());
+            cursor.recordBatch(offset, monotonicMillis.getAsLong(), pollMillis);
+            retention.recordRead(partition, offset + 1);
+        });
         // The worker logs this, and waits before it reads on. The batch that it delivers again has no new record.
         if (outage.isPresent()) {
             firstOffsets.forEach((partition, offset) -> getCursor(partition).expectRedelivery(offset));
@@ -257,15 +329,13 @@ final class SinkSession {
         PartitionCursor previous = cursors.get(partition);
         long committedOffset = committedOffsetsByPartition.getOrDefault(partition, offset);
         if (offset < (previous == null ? committedOffset : previous.getPosition())) {
-            LOGGER.warn("partition={} was truncated or recreated, and continues at offset={}", partition, offset);
-            removePartition(partition);
-            inheritedRanges.put(partition, FinishedRanges.NONE);
-            retention.resetPartition(partition, offset);
+            failForTruncation(List.of(partition));
         }
         retention.checkGap(partition, offset);
         committedOffsetsByPartition.remove(partition);
-        PartitionCursor cursor =
-                cursors.computeIfAbsent(partition, _ -> new PartitionCursor(partition, context, offset));
+        long expectedOffset = Objects.requireNonNullElse(expectedOffsetsByPartition.remove(partition), offset);
+        PartitionCursor cursor = cursors.computeIfAbsent(
+                partition, _ -> new PartitionCursor(partition, context, expectedOffset, offset));
         long seekOffset = cursor.findSeekOffset().orElse(offset);
         if (seekOffset < offset) {
             int changeCount = pending.removeChanges(entry -> entry.change == null
@@ -282,14 +352,20 @@ final class SinkSession {
     }
 
     private void positionConsumer() {
-        cursors.forEach((partition, cursor) ->
-                cursor.skipRecords(getInheritedRanges(partition).skipRanges(cursor.getNextOffset())));
+        cursors.forEach(this::skipInheritedRecords);
         boolean canReload = pending.canReloadChanges();
-        cursors.values().forEach(cursor -> cursor.limitReload(canReload, monotonicMillis.getAsLong(), pollMillis));
-        if (canReload && cursors.values().stream().anyMatch(cursor -> cursor.mayStartReload(pollMillis))) {
-            pending.findReloadOffsets().forEach((partition, offset) -> {
+        cursors.forEach((partition, cursor) -> {
+            DeferredRecords deferred = pending.getDeferredRecords(partition);
+            cursor.limitReload(canReload || deferred.needsReload(), monotonicMillis.getAsLong(), pollMillis);
+            if (!cursor.isReloading()) {
+                deferred.stopReload();
+            }
+        });
+        if (cursors.values().stream().anyMatch(cursor -> cursor.mayStartReload(pollMillis))) {
+            pending.listReloadOffsets().forEach((partition, offsets) -> {
                 if (getCursor(partition).mayStartReload(pollMillis)) {
-                    getCursor(partition).startReload(offset);
+                    pending.getDeferredRecords(partition)
+                            .startReload(getCursor(partition).startReload(offsets));
                 }
             });
         }
@@ -297,7 +373,8 @@ final class SinkSession {
         if (isFull) {
             pending.findBlockingQuota().ifPresent(SinkSession::failForQuota);
         }
-        Set<TopicPartition> stalePartitions = replays.findFirstOffsets().keySet();
+        Set<TopicPartition> stalePartitions =
+                replays.findFirstOffsets(Predicate.not(feed::awaitsReplay)).keySet();
         for (TopicPartition partition : context.assignment()) {
             PartitionCursor cursor = cursors.get(partition);
             boolean pauses = isFull && (cursor == null || cursor.isReading());
@@ -312,6 +389,20 @@ final class SinkSession {
             } else if (pausedPartitions.remove(partition)) {
                 context.resume(partition);
             }
+        }
+    }
+
+    /** Moves past the finished records. If many others follow whose pages are restricted, it defers those too. */
+    private void skipInheritedRecords(TopicPartition partition, PartitionCursor cursor) {
+        OffsetMetadata inherited = getInheritedMetadata(partition);
+        long unlistedOffset =
+                Math.max(cursor.getNextOffset(), inherited.finishedRanges().getEndOffset());
+        if (cursor.isReading() && inherited.restrictedOffset() - unlistedOffset >= PartitionCursor.MIN_SKIP_COUNT) {
+            pending.getDeferredRecords(partition)
+                    .addWorkspaces(inherited.waitingWorkspaces(), cursor.getNextOffset(), inherited.restrictedOffset());
+            cursor.skipRecords(inherited.restrictedOffset());
+        } else {
+            cursor.skipRecords(inherited.finishedRanges().skipRanges(cursor.getNextOffset()));
         }
     }
 
@@ -333,8 +424,8 @@ final class SinkSession {
         }
     }
 
-    private FinishedRanges getInheritedRanges(TopicPartition partition) {
-        return inheritedRanges.getOrDefault(partition, FinishedRanges.NONE);
+    private OffsetMetadata getInheritedMetadata(TopicPartition partition) {
+        return inheritedMetadata.getOrDefault(partition, OffsetMetadata.NONE);
     }
 
     private PartitionCursor getCursor(TopicPartition partition) {

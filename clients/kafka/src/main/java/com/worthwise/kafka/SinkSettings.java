@@ -26,6 +26,7 @@ record SinkSettings(
         List<String> attributeFields,
         @Nullable String deletedField,
         boolean skipsInvalidRecords,
+        boolean workerDropsRecords,
         Duration replayTimeout) {
     static final String PREFIX = "worthwise.";
     static final String OFFSET_VERSION = "@offset";
@@ -106,7 +107,15 @@ record SinkSettings(
                 config.getList(PREFIX + "attribute.fields"),
                 config.getString(PREFIX + "deleted.field"),
                 config.getBoolean(PREFIX + "skip.invalid"),
+                "all"
+                        .equalsIgnoreCase(
+                                properties.getOrDefault("errors.tolerance", "").strip()),
                 Duration.ofMillis(config.getLong(PREFIX + "replay.timeout.ms")));
+    }
+
+    /** A gap can then be a record that the converter could not parse. A {@code plain} topic may be compacted instead. */
+    boolean requiresEveryOffset() {
+        return debezium && workerDropsRecords;
     }
 
     boolean usesOffsets() {

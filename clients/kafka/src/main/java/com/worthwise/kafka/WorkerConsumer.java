@@ -43,6 +43,11 @@ final class WorkerConsumer implements BrokerOffsets {
     }
 
     @Override
+    public Map<TopicPartition, Long> readEndOffsets(Set<TopicPartition> partitions) {
+        return callConsumer(consumer -> consumer.endOffsets(partitions, TIMEOUT));
+    }
+
+    @Override
     public long getPosition(TopicPartition partition) {
         return callConsumer(consumer -> consumer.position(partition, TIMEOUT));
     }

@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.worthwise.simulator.KnownFailure;
 import io.debezium.data.SpecialValueDecimal;
 import io.debezium.data.VariableScaleDecimal;
 import io.debezium.time.MicroTimestamp;
@@ -16,11 +17,13 @@ import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.source.SourceRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DebeziumFormatsTest {
     /** 2026-03-03T00:00:00Z */
@@ -50,6 +53,24 @@ class DebeziumFormatsTest {
     @ParameterizedTest
     @ValueSource(doubles = {Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0})
     void notANumberDoesNotBecomeZero(double number) {
+        Row row = convertNumber(number, new ExactJsonConverter());
+
+        assertThat(row.getAttribute("double")).isEqualTo(number);
+        assertThat(row.getAttribute("real")).isEqualTo((float) number);
+        assertThat(row.getAttribute("unset")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Kafka's JSON converter writes NaN as a string, and reads that as 0",
+            withExceptions = KnownFailure.class)
+    void standardConverterKeepsNotANumber() {
+        Object attribute = convertNumber(Double.NaN, new JsonConverter()).getAttribute("double");
+
+        KnownFailure.runAssertion(() -> assertThat(attribute).isNotEqualTo(0.0));
+    }
+
+    private static Row convertNumber(double number, JsonConverter reader) {
         Schema rowSchema = SchemaBuilder.struct()
                 .field("double", Schema.FLOAT64_SCHEMA)
                 .field("real", Schema.OPTIONAL_FLOAT32_SCHEMA)
@@ -61,16 +82,13 @@ class DebeziumFormatsTest {
         Struct event = new Struct(schema)
                 .put("after", new Struct(rowSchema).put("double", number).put("real", (float) number));
         try (JsonConverter writer = new JsonConverter();
-                JsonConverter reader = new ExactJsonConverter()) {
+                reader) {
             writer.configure(Map.of("replace.null.with.default", false), false);
             reader.configure(Map.of(), false);
             Object value = reader.toConnectData("pages", writer.fromConnectData("pages", schema, event))
                     .value();
 
-            Row row = Row.fromValue(Row.fromValue(value).getValue("after"));
-            assertThat(row.getAttribute("double")).isEqualTo(number);
-            assertThat(row.getAttribute("real")).isEqualTo((float) number);
-            assertThat(row.getAttribute("unset")).isNull();
+            return Row.fromValue(Row.fromValue(value).getValue("after"));
         }
     }
 

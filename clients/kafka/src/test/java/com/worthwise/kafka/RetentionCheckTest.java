@@ -18,13 +18,13 @@ class RetentionCheckTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {BrokerOffsets.class},
                 (_, method, _) -> method.getName().equals("getPosition") ? Long.valueOf(5) : startOffsets));
-        check.addPartition(PARTITION, null, 0);
+        check.addPartition(PARTITION, 0, 0);
         check.recordRead(PARTITION, 4);
         check.checkPartitions();
 
         startOffsets.put(PARTITION, 5L);
         check.checkGap(PARTITION, 5);
 
-        assertThat(check.formatMetadata(PARTITION, 4, null)).isEqualTo("restricted:5");
+        assertThat(check.getReadOffset(PARTITION)).isEqualTo(5);
     }
 }

@@ -90,6 +90,8 @@ final class SinkSimulation implements AutoCloseable {
     private long versionStep = 2;
     private long nowMillis = 1_000_000;
     private long lastVersion = 1;
+    private long refusalMillis;
+    private long totalRefusalMillis;
 
     SinkSimulation(ClusterFile cluster, WorthwiseClient client, long seed, long maxPendingBytes, boolean skipsInvalid) {
         this.client = client;
@@ -176,9 +178,34 @@ final class SinkSimulation implements AutoCloseable {
         events.subList(Math.max(0, events.size() - eventCount), events.size()).forEach(this::appendRecord);
     }
 
+    /** Publishes one earlier event again, as a source task does that was paused and replaced. */
+    void repeatEvent(int eventIndex) {
+        appendRecord(events.get(eventIndex));
+    }
+
     /** Lets retention remove every record so far. */
     void expireRecords() {
         broker.records().forEach((partition, records) -> broker.startOffsets().put(partition, (long) records.size()));
+    }
+
+    /** Deletes the topic with its offsets. The consumers continue at the start of the new one. */
+    void recreateTopic() {
+        broker.records().values().forEach(List::clear);
+        deleteOffsets();
+        Arrays.stream(workers).forEach(WorkerModel::resetPositions);
+    }
+
+    void deleteOffsets() {
+        broker.committedOffsets().clear();
+    }
+
+    /** Sets the time that each operation with a fault takes. */
+    void setRefusalMillis(long millis) {
+        refusalMillis = millis;
+    }
+
+    long getTotalRefusalMillis() {
+        return totalRefusalMillis;
     }
 
     void setFault(int workspaceIndex, Fault fault) {
@@ -336,6 +363,8 @@ final class SinkSimulation implements AutoCloseable {
             BatchResult result = forwarded.get(index) ? results.next() : null;
             if (result == null) {
                 unforwardedOperations.add(operations.get(index));
+                nowMillis += refusalMillis;
+                totalRefusalMillis += refusalMillis;
             }
             injected.add(
                     faults.get(index) == Fault.NONE ? result : faults.get(index).createResult());

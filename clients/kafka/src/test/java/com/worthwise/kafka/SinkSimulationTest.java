@@ -3,6 +3,7 @@ package com.worthwise.kafka;
 import static com.worthwise.kafka.SinkSimulation.INVALID_READERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.kafka.SinkSimulation.Fault;
@@ -64,8 +65,23 @@ class SinkSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void pagesEqualTheRowsAfterRandomFaults(long seed) {
+        runRandomFaults(seed, seed % 2 == 0 ? AMPLE_BYTES : SCARCE_BYTES, 16, 1);
+    }
+
+    static LongStream listFewSeeds() {
+        return listSeeds().filter(seed -> seed % 4 == 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void deferredPagesEqualTheRowsAfterRandomFaults(long seed) {
+        runRandomFaults(seed, SCARCE_BYTES, 400, 6);
+    }
+
+    /** {@code scale} multiplies the number of changes, and the time in which they must apply. */
+    private static void runRandomFaults(long seed, long maxPendingBytes, int rowCount, int scale) {
         SplittableRandom random = new SplittableRandom(seed);
-        try (SinkSimulation run = startRun(seed, seed % 2 == 0 ? AMPLE_BYTES : SCARCE_BYTES)) {
+        try (SinkSimulation run = startRun(seed, maxPendingBytes)) {
             for (int step = 0; step < 150; step++) {
                 int workerIndex = random.nextInt(SinkSimulation.WORKER_COUNT);
                 switch (random.nextInt(24)) {
@@ -78,7 +94,8 @@ class SinkSimulationTest {
                         run.setFault(random.nextInt(3), Fault.values()[random.nextInt(Fault.values().length)]);
                     case 9 -> run.advanceTime(random.nextInt(100_000));
                     case 10, 11, 12, 13, 14, 15 ->
-                        IntStream.range(0, 1 + random.nextInt(8)).forEach(_ -> changeRow(run, random));
+                        IntStream.range(0, scale * (1 + random.nextInt(8)))
+                                .forEach(_ -> changeRow(run, random, rowCount));
                     default -> run.pollWorkers(1 + random.nextInt(3));
                 }
             }
@@ -86,7 +103,7 @@ class SinkSimulationTest {
             run.setFault(0, Fault.QUOTA);
             run.setFault(1, Fault.NONE);
             run.setFault(2, Fault.NONE);
-            run.pollWorkers(400);
+            run.pollWorkers(400 * scale);
             run.assertPagesAreRestricted(0);
             run.assertPagesEqualRows(1, 2);
 
@@ -95,7 +112,7 @@ class SinkSimulationTest {
                 run.getWorker(0).commitOffsets();
                 run.crashWorker(0);
             }
-            run.pollWorkers(600);
+            run.pollWorkers(600 * scale);
             run.assertPagesEqualRows(0, 1, 2);
             run.assertAllOffsetsAreCommitted();
         }
@@ -195,10 +212,7 @@ class SinkSimulationTest {
             run.pollWorkers(40);
             assertThat(run.listPages(0)).isEmpty();
 
-            run.setFault(0, Fault.NONE);
-            run.pollWorkers(400);
-            run.assertPagesEqualRows(0);
-            run.assertAllOffsetsAreCommitted();
+            assertCatchesUp(run, 400);
         }
     }
 
@@ -246,10 +260,7 @@ class SinkSimulationTest {
             run.pollWorkers(100);
             run.assertPagesEqualRows(1);
 
-            run.setFault(0, Fault.NONE);
-            run.pollWorkers(600);
-            run.assertPagesEqualRows(0);
-            run.assertAllOffsetsAreCommitted();
+            assertCatchesUp(run, 600);
         }
     }
 
@@ -335,22 +346,70 @@ class SinkSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void expiryOfUnreadRecordsFailsTheTask(boolean restarts) {
-        try (SinkSimulation run = startRun(13, AMPLE_BYTES)) {
+    @CsvSource({"true, restart, 20", "true, record, 20", "false, restart, 1", "false, nothing, 120"})
+    void expiryOfUnreadRecordsFailsTheTask(boolean commits, String nextEvent, int pollCount) {
+        try (SinkSimulation run = startRun(commits ? 13 : 17, AMPLE_BYTES)) {
             run.putRow(0, 0, PUBLIC);
             run.pollWorkers(20);
-            run.getWorker(0).commitOffsets();
+            if (commits) {
+                run.getWorker(0).commitOffsets();
+            }
             run.putRow(0, 0, ANN);
             run.expireRecords();
-            if (restarts) {
-                run.crashWorker(0);
-            } else {
-                run.putRow(4, 0, PUBLIC);
+            switch (nextEvent) {
+                case "restart" -> run.crashWorker(0);
+                case "record" -> run.putRow(4, 0, PUBLIC);
+                default -> {}
             }
 
-            assertThatThrownBy(() -> run.pollWorkers(20)).hasMessageContainingAll("retention", "offset=1");
+            int unreadOffset = !commits && nextEvent.equals("restart") ? 0 : 1;
+            assertThatThrownBy(() -> run.pollWorkers(pollCount))
+                    .hasMessageContainingAll("retention", "offset=" + unreadOffset);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recreatedTopicFailsTheTaskUntilItsOffsetIsSet(boolean isPaused) {
+        try (SinkSimulation run = startRun(19, AMPLE_BYTES)) {
+            recreateTopicWithUnreadRecord(run);
+            run.getWorker(0).readsNothing = isPaused;
+
+            assertThatThrownBy(() -> run.pollWorkers(120)).hasMessageContaining("recreated");
+            run.getWorker(0).commitOffsets();
+            IntStream.range(0, 10).forEach(_ -> run.putRow(0, 0, BOB));
+            run.crashWorker(0);
+            assertThatThrownBy(() -> run.pollWorkers(1)).hasMessageContaining("recreated");
+
+            run.deleteOffsets();
+            run.crashWorker(0);
+            run.pollWorkers(20);
+            run.assertPagesEqualRows(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The broker deletes the offsets with the topic, so the next task equals that of a new connector",
+            withExceptions = KnownFailure.class)
+    void stoppedSinkNoticesARecreatedTopic() {
+        try (SinkSimulation run = startRun(20, AMPLE_BYTES)) {
+            recreateTopicWithUnreadRecord(run);
+            run.crashWorker(0);
+
+            Throwable failure = catchThrowable(() -> run.pollWorkers(120));
+
+            KnownFailure.runAssertion(() -> assertThat(failure).isNotNull());
+        }
+    }
+
+    private static void recreateTopicWithUnreadRecord(SinkSimulation run) {
+        IntStream.range(0, 3).forEach(_ -> run.putRow(0, 0, PUBLIC));
+        run.pollWorkers(20);
+        run.getWorker(0).commitOffsets();
+        run.putRow(0, 0, ANN);
+        run.recreateTopic();
+        run.putRow(4, 0, PUBLIC);
     }
 
     @ParameterizedTest
@@ -378,9 +437,6 @@ class SinkSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The metadata of an offset has about 500 ranges, and the next task reads every record after those",
-            withExceptions = KnownFailure.class)
     void manyRefusedPutsDelayNoOtherWorkspaceAfterARestart() {
         try (SinkSimulation run = startRun(15, AMPLE_BYTES)) {
             writeBehindRefusedPuts(run, 600, 2000);
@@ -390,8 +446,14 @@ class SinkSimulationTest {
             // These suffice for the refused puts and the records between them.
             run.pollWorkers(400);
 
-            List<String> readers = run.listPages(1).getFirst().readers();
-            KnownFailure.runAssertion(() -> assertThat(readers).isEqualTo(ANN));
+            assertThat(run.listPages(1).getFirst().readers()).isEqualTo(ANN);
+
+            run.getWorker(0).commitOffsets();
+            run.crashWorker(0);
+            run.putRow(4, 1, BOB);
+            run.pollWorkers(20);
+            run.assertPagesEqualRows(1);
+            assertCatchesUp(run, 2000);
         }
     }
 
@@ -409,9 +471,6 @@ class SinkSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each waiting page takes memory, and a task without memory reads no record",
-            withExceptions = KnownFailure.class)
     void rateLimitDelaysNoOtherWorkspaceOfATaskWithoutMemory() {
         try (SinkSimulation run = startRun(16, SCARCE_BYTES)) {
             run.setFault(0, Fault.RATE_LIMIT);
@@ -419,24 +478,40 @@ class SinkSimulationTest {
             run.putRow(300, 1, PUBLIC);
             run.pollWorkers(60);
 
-            int pageCount = run.listPages(1).size();
-            KnownFailure.runAssertion(() -> assertThat(pageCount).isOne());
+            assertThat(run.listPages(1)).hasSize(1);
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void expiryIsNoticedWithoutACommittedOffsetOrAnotherRecord(boolean restarts) {
-        try (SinkSimulation run = startRun(17, AMPLE_BYTES)) {
-            run.putRow(0, 0, PUBLIC);
-            run.pollWorkers(20);
-            run.putRow(0, 0, ANN);
-            run.expireRecords();
-            if (restarts) {
-                run.crashWorker(0);
-            }
+    @Test
+    void pagesThatAreEvictedAgainAndAgainDelayNoOtherReload() {
+        // No record fits, and the other workspace's are more than one reload away.
+        try (SinkSimulation run = startRun(23, 2500)) {
+            run.setFault(1, Fault.QUOTA);
+            run.putRow(0, 1, PUBLIC);
+            IntStream.range(0, 100).forEach(_ -> run.putRow(4, 2, PUBLIC));
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(2, 5).forEach(index -> run.putRow(4 * index, 0, PUBLIC));
+            run.pollWorkers(200);
 
-            assertThatThrownBy(() -> run.pollWorkers(restarts ? 1 : 120)).hasMessageContaining("retention");
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(400);
+
+            run.assertPagesEqualRows(0, 2);
+        }
+    }
+
+    @Test
+    void slowRefusedRetriesLeaveMostOfTheTimeToNewRecords() {
+        try (SinkSimulation run = startRun(21, AMPLE_BYTES)) {
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(0, 32).forEach(index -> run.putRow(4 * index, 0, PUBLIC));
+            run.pollWorkers(20);
+            run.setRefusalMillis(40);
+
+            run.pollWorkers(600);
+
+            // The polls themselves take a minute.
+            assertThat(run.getTotalRefusalMillis()).isBetween(1L, 20_000L);
         }
     }
 
@@ -459,7 +534,7 @@ class SinkSimulationTest {
     }
 
     @Test
-    void taskWithoutMemoryWaitsForARateButFailsForAQuota() {
+    void taskWithoutMemoryWaitsForARateAndAQuota() {
         try (SinkSimulation run = startRun(3, SCARCE_BYTES)) {
             run.setFault(0, Fault.RATE_LIMIT);
             IntStream.range(0, 300).forEach(id -> run.putRow(id, 0, PUBLIC));
@@ -468,6 +543,23 @@ class SinkSimulationTest {
 
             run.setFault(0, Fault.QUOTA);
             IntStream.range(0, 300).forEach(id -> run.putRow(id, 0, ANN));
+            run.putRow(300, 1, PUBLIC);
+            run.pollWorkers(200);
+            run.assertPagesAreRestricted(0);
+            run.assertPagesEqualRows(1);
+            assertCatchesUp(run, 3000);
+        }
+    }
+
+    @Test
+    void taskWhoseMemoryIsFullOfPatchesFailsForAQuota() {
+        try (SinkSimulation run = startRun(3, SCARCE_BYTES)) {
+            run.setFault(0, Fault.QUOTA);
+            IntStream.range(0, 300).forEach(id -> {
+                run.putRow(id, 0, PUBLIC);
+                run.patchRow(id, ANN);
+            });
+
             assertThatThrownBy(() -> run.pollWorkers(200))
                     .hasMessageContainingAll("raise max_chunks", "quota_exceeded");
         }
@@ -488,11 +580,24 @@ class SinkSimulationTest {
             run.endInterruptions();
             run.setFault(0, Fault.OUTAGE);
             run.pollWorkers(1000);
-            run.setFault(0, Fault.NONE);
-            run.pollWorkers(400);
 
-            run.assertPagesEqualRows(0);
-            run.assertAllOffsetsAreCommitted();
+            assertCatchesUp(run, 400);
+        }
+    }
+
+    @Test
+    void repeatWithoutItsSuccessorIsNoBackwardVersion() {
+        try (SinkSimulation run = startRun(22, AMPLE_BYTES)) {
+            run.putRow(0, 0, ANN);
+            run.advanceTime(5000);
+            run.putRow(0, 0, PUBLIC);
+            run.pollWorkers(20);
+            run.getWorker(0).commitOffsets();
+            run.crashWorker(0);
+
+            run.repeatEvent(0);
+
+            assertCatchesUp(run, 400);
         }
     }
 
@@ -513,6 +618,14 @@ class SinkSimulationTest {
                 }
             }
         }
+    }
+
+    /** Ends the fault of workspace 0, whose pages must equal their rows after {@code pollCount} polls. */
+    private static void assertCatchesUp(SinkSimulation run, int pollCount) {
+        run.setFault(0, Fault.NONE);
+        run.pollWorkers(pollCount);
+        run.assertPagesEqualRows(0);
+        run.assertAllOffsetsAreCommitted();
     }
 
     private static SinkSimulation startRun(long seed, long maxPendingBytes) {
@@ -539,8 +652,8 @@ class SinkSimulationTest {
                 operation -> PUBLIC.equals(operation.fields().readers()));
     }
 
-    private static void changeRow(SinkSimulation run, SplittableRandom random) {
-        int id = random.nextInt(16);
+    private static void changeRow(SinkSimulation run, SplittableRandom random, int rowCount) {
+        int id = random.nextInt(rowCount);
         if (random.nextInt(4) == 0) {
             run.deleteRow(id);
         } else {

@@ -231,6 +231,7 @@ class SinkTaskTest {
         restartTask();
         putRecords(records);
 
+        assertThat(client.getDocument(workspaceId, "7")).isEmpty();
         assertThat(client.listRecords(workspaceId, 10, null).records()).isEmpty();
         now = Instant.now().plusSeconds(60);
         putRows(createRow(3, PUBLIC));
@@ -360,13 +361,29 @@ class SinkTaskTest {
         assertThat(findCommittedOffset()).isEqualTo(2);
     }
 
-    @Test
-    void tombstoneWhoseDeleteWasCompactedFailsTheTask() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tombstoneWhoseDeleteWasCompactedFailsTheTask(boolean restarts) {
         putRows(createRow(1, PUBLIC), replaceField(createRow(3, PUBLIC), "id", 8));
+        if (restarts) {
+            broker.committedOffsets().put(PARTITION, new OffsetAndMetadata(findCommittedOffset()));
+            restartTask();
+        }
         nextOffset++;
 
         assertThatThrownBy(() -> putRecords(List.of(createRecord(Map.of("id", 7), null))))
                 .hasMessageContaining("must not be compacted");
+    }
+
+    @Test
+    void recordThatTheWorkerHasDroppedFailsTheTask() {
+        properties.put("errors.tolerance", "all");
+        putRows(createRow(1, PUBLIC), createRow(3, PUBLIC));
+        nextOffset++;
+
+        assertThatThrownBy(() -> putRows(replaceField(createRow(7, PUBLIC), "id", 8)))
+                .hasMessageContainingAll("offset=3", "errors.tolerance=all");
+        assertThat(findCommittedOffset()).isEqualTo(2);
     }
 
     @Test
@@ -378,16 +395,6 @@ class SinkTaskTest {
                 .toList());
 
         assertThat(client.getDocument(workspaceId, "7")).isEmpty();
-    }
-
-    @Test
-    void recreatedTopicIsReadFromItsStart() {
-        putRows(createRow(1, PUBLIC), createRow(3, PUBLIC));
-        nextOffset = 0;
-
-        putRows(createRow(5, ANN));
-
-        assertThat(readPage().readers()).isEqualTo(ANN);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -50,6 +51,15 @@ final class WorkerModel {
         @Override
         public Map<TopicPartition, Long> readStartOffsets(Set<TopicPartition> partitions) {
             return Map.copyOf(startOffsets);
+        }
+
+        /** Omits the partitions without records, which a test can deliver itself. */
+        @Override
+        public Map<TopicPartition, Long> readEndOffsets(Set<TopicPartition> partitions) {
+            return records.entrySet().stream()
+                    .filter(entry -> !entry.getValue().isEmpty())
+                    .collect(Collectors.toMap(
+                            Map.Entry::getKey, entry -> (long) entry.getValue().size()));
         }
 
         /** These topics have no transaction markers, so the task learns nothing from a position. */
@@ -150,6 +160,10 @@ final class WorkerModel {
         task.close(partitions);
         positions.keySet().removeAll(partitions);
         batch.removeIf(record -> partitions.contains(new TopicPartition(record.topic(), record.kafkaPartition())));
+    }
+
+    void resetPositions() {
+        positions.replaceAll((_, _) -> 0L);
     }
 
     /** Ends the task without a commit, as a crash does. */
