@@ -41,15 +41,14 @@ final class DrainOperation extends Operation {
         NodeDescriptor drained = ClusterDiscovery.findNode(nodes, nodeName)
                 .orElseThrow(() -> new RpcException(RpcStatus.REJECTED, "no node is named \"" + nodeName + "\""));
         String address = drained.getAddress();
-        if (cluster.countReplicas(address) > 0
-                || cluster.partitions().getPartitions().stream().anyMatch(partition -> partition.descriptor == null)) {
-            requireRemainingNodes(cluster.registry(), drained, drainingAddresses);
-        }
+        boolean mayHoldReplicas = cluster.countReplicas(address) > 0
+                || cluster.partitions().getPartitions().stream().anyMatch(partition -> partition.descriptor == null);
+        requireRemainingNodes(cluster.registry(), drained, drainingAddresses, mayHoldReplicas);
         return address;
     }
 
     private static void requireRemainingNodes(
-            NodeRegistry registry, NodeDescriptor drained, Set<String> drainingAddresses) {
+            NodeRegistry registry, NodeDescriptor drained, Set<String> drainingAddresses, boolean mayHoldReplicas) {
         for (Role role : drained.getRolesList()) {
             long remainingCount = registry.getNodes().stream()
                     .map(node -> node.descriptor)
@@ -58,12 +57,13 @@ final class DrainOperation extends Operation {
                             && !drainingAddresses.contains(node.getAddress())
                             && registry.getHealth(node.getAddress()) != Health.LOST)
                     .count();
-            int replicaCount = PlannerLimits.getReplicationFactor(role);
-            if (role != Role.GATEWAY && remainingCount < replicaCount) {
+            int requiredCount =
+                    role == Role.GATEWAY ? 1 : mayHoldReplicas ? PlannerLimits.getReplicationFactor(role) : 0;
+            if (remainingCount < requiredCount) {
                 throw new RpcException(
                         RpcStatus.REJECTED,
                         "draining \"" + drained.getName() + "\" would leave " + remainingCount + " of the "
-                                + replicaCount + " nodes that the " + ShardTables.formatRole(role)
+                                + requiredCount + " nodes that the " + ShardTables.formatRole(role)
                                 + " role needs: add a node first");
             }
         }
@@ -109,7 +109,7 @@ final class DrainOperation extends Operation {
         }
         remainingCount = replicaCount;
         if (node != null) {
-            requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get());
+            requireRemainingNodes(cluster.registry(), node.descriptor, drainingAddresses.get(), true);
         }
         setDetail("moving " + replicaCount + " replicas off node " + name + describeFullNodes()
                 + (node == null ? "" : describeDownDomain(node.descriptor)));

@@ -62,6 +62,18 @@ class DrainedNodeTest {
         assertThat(listReplicaPaths()).isEmpty();
     }
 
+    @Test
+    void drainOfTheLastGatewayIsRefused() {
+        ClusterOperator separate =
+                new SimulatedCluster(1, "log=3,text=2,metadata=2,vector=2,gateway=1", Map.of()).getOperator();
+
+        assertThat(separate.sendRequest("POST", "/v1/admin/drains", Map.of("node", "gateway-1"))
+                        .parseTree()
+                        .path("detail")
+                        .asText())
+                .contains("the gateway role needs: add a node first");
+    }
+
     private String runOperation(String collection, Map<String, ?> body) {
         Operation operation =
                 operator.waitForOperation(operator.startOperation(collection, body), ClusterOperator.RECOVERY_TIMEOUT);
