@@ -16,6 +16,7 @@ import com.worthwise.launcher.LocalCluster;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
 import com.worthwise.runtime.format.StoredFormat;
+import com.worthwise.system.cli.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,12 @@ final class RollingRestartTest {
             restartNodes(cluster, names.subList(1, names.size()));
             assertThatThrownBy(admin::finalizeUpgrade)
                     .hasMessageContaining("cluster version " + NextRelease.CLUSTER_VERSION + ": " + names.getFirst());
+            assertThat(Polling.waitUntil(
+                            TIMEOUT,
+                            () -> CommandResult.runOnCluster(cluster, "status")
+                                    .output()
+                                    .contains("have not reported a newer release: " + names.getFirst() + ".\n")))
+                    .isTrue();
             restartNodes(cluster, names.subList(0, 1));
             assertVersions(admin, oldVersion, NextRelease.CLUSTER_VERSION);
 

@@ -98,10 +98,18 @@ public final class StatusCommand extends ClientCommand {
         if (version == null) {
             return "";
         }
-        boolean finalizable = status.nodes().stream()
-                .allMatch(node -> Objects.requireNonNullElse(node.maxClusterVersion(), 0) > version);
+        List<String> remainingNames = status.nodes().stream()
+                .filter(node -> Objects.requireNonNullElse(node.maxClusterVersion(), 0) <= version)
+                .map(ClusterStatus.Node::name)
+                .toList();
         return "Cluster version " + version
-                + (finalizable ? ", which `worthwise upgrade finalize` can raise.\n" : ".\n");
+                + (remainingNames.isEmpty()
+                        ? ", which `worthwise upgrade finalize` can raise"
+                        : remainingNames.size() < status.nodes().size()
+                                ? ". These nodes have not reported a newer release: "
+                                        + TerminalText.escapeLine(String.join(", ", remainingNames))
+                                : "")
+                + ".\n";
     }
 
     /** Returns an empty string while every shard has the embedder {@code default}. */
