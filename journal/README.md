@@ -190,4 +190,5 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Documentation
 
 - [A manual of half the length](short-manual.md)
+- [Fifteen contradictions in the manual of release 0.2.0](contradictions-in-the-manual.md)
 - [Packages by feature, and internals in package comments](package-layout.md)

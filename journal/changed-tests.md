@@ -180,7 +180,7 @@ A second reader (a model) compared these with `bf7e083`.
 
 `AdminApiTest.listsNodesAndTheShardsOfOneWorkspace` failed once in a full run, seconds after its shared cluster had started: one log node was `unknown`,
 which a controller leader reports only in its first seconds, for a node without a heartbeat. The cause of that election was not traced. The test now reads
-the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions.
+the status again, for up to 5 s, while a state is `unknown` or `starting`, and then makes the same assertions. [A later reading](#the-narrowed-tests-of-release-020) reproduced that state.
 
 ## Two tests that edit one chunk in quick succession
 
@@ -413,6 +413,20 @@ A further reader (a model), who wrote none of them, read the diffs of `2542707a`
 
 Its three failing cases are now the methods `recallOf*`, because `@ExpectedToFail` has no effect on a parameterized test. Their arguments and assertions are unchanged.
 The change was compiled, but not run.
+
+## The narrowed tests of release 0.2.0
+
+A developer (a model) who had changed none of these tests restored or judged each.
+
+| Test | What had been relaxed | Result |
+|---|---|---|
+| `AdminApiTest.listsNodesAndTheShards*` | It polls for 5 s, and would miss an election of the controller | The old test was wrong, because it required that no process stalls. On real processes, a pause of the controller's leader caused no election at 0.2 s (4 runs) and one at 0.6 s (6 runs). At 1.5 s (3 runs) it gave exactly the failure: one log node `unknown`. 23 starts without a pause, 10 of them of 0.2.0, on four cores at load averages of 83 to 187, had no second election. **The failed run's logs are gone, so its stall is inferred.** The new `ControllerStartTest` forbids any change of leader and any state but `up` for 30 s after a start, in virtual time |
+| `UnreachableNodeTest.logReplicas*` | The node first lost its leaderships, and only Raft messages were dropped | Restored: in `logReplicasOfAFormerLeader*` each log node keeps them until the fault ends them. It also passed with 12 seeds. The writes stay, because the replica of an idle partition misses nothing. A node that no call reaches is now `down`, which `unreachableLogNode*` requires with the old fault |
+| `LogSplitFaultTest.damagedParent*` | The deltas of the version map were exempt from the damage | The old test was wrong for them: it waited for a report of damage in rows that the replica deletes. That was known only by reading. `damagedDeltas*` now damages all of them, requires that they are gone after a flush, and reads every page, also after a crash that precedes the flush |
+| `RecoveryAfterMissedSplitTest.secondRecovery*` | A clean restart preceded the kill | Restored: it runs with and without, and passes, even though the child's database no longer flushes at random. The change that ended the failure was not identified |
+| `delete-during-backlog`, short form | Scale 0.004 became 0.008 | The old test was wrong. It allowed about 2,600 chunks after the deletion, but a node may have 128 calls of 32 in flight, which nothing can recall. Alone, the new one is weaker. With `ClusterFaultTest.embedsNoChunkOfAWorkspace*`, which allows none, the pair is stricter |
+| The audit of `hot-split` | 14 s instead of 2 s for a search | The old limit was wrong: an exact search of 60 million chunks takes longer, and no promise bounds it. The audit checks the same answers, and the limit of 200 ms on the load's searches is unchanged |
+| `resize` on two cores, `hot-split` on eight, `RequestLimitsTest` on two | Nothing: they fail there | Unchanged, and still [a known issue](bugs/resize-fails-on-two-cores.md). They were not run again, because the machine had no idle cores |
 
 ## Changes after release 0.2.0
 

@@ -7,7 +7,7 @@ been shown are in the [README](../README.md#known-issues).
 
 - After two recoveries that declared each other's survivor lost, the current one may start while the outdated one runs. If its first heartbeat goes there, it exits and asks for an empty data directory.
 - A forced recovery takes a child's epoch from its database, which after a kill can lack the child's own last forced recovery. An overlapping parent then takes its range.
-  The simulator shows that only with altered messages. No way is known to get such a pair of partitions otherwise.
+  The simulator showed that only with altered messages, and that test now passes. Nobody has identified the change that ended it.
 - In the simulator, a split of a vector shard during a restore embedded its chunks again. By reading, its new replicas do not get the loaded vectors.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
@@ -45,7 +45,6 @@ been shown are in the [README](../README.md#known-issues).
 - `lag_ms` was once 15 s during a blocked fsync.
 - `ReadBuffers` can hold 1/32 of the heap's size in native memory, which the memory plan does not count.
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.
-- A controller election happened seconds after a local cluster had become healthy.
 
 ## After the fixes to release 0.2.0
 

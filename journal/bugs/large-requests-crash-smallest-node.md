@@ -63,4 +63,4 @@ At 512 MiB, on an overloaded machine:
 
 **Cost,** not measured. A store copies a request's keys and query vector, and a vector index encodes principals under its read lock.
 
-**Still open.** The sum has no bound, and 200 of 208 MiB leave no margin. `MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` is expected to fail.
+**The bound.** 200 of 208 MiB left no margin, so a request above 35% of the heap now gets 413. `MemoryPlanTest.oneRequestCannotTakeTheHeapOfTheSmallestNode` passes.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,16 +45,19 @@ class LostMachineSimulationTest {
         checkAnswers();
     }
 
-    @Test
-    void resumesAfterACrashFiveSecondsAfterTheControllerLeaderIsDestroyed() {
-        startTraffic(1, 5, "1h");
+    @ParameterizedTest
+    @CsvSource({"5, 5, 1", "5, 4, 1", "3, 4, 1", "5, 4, 2", "5, 4, 4"})
+    void resumesAfterCrashesSecondsAfterTheControllerLeaderIsDestroyed(
+            int nodeCount, int delaySeconds, int crashCount) {
+        startTraffic(1, nodeCount, "1h");
         String lostName = readStatus().path("controller_leader").asText();
         // No connection is refused, as with a machine that has lost power.
         cluster.getSimulation().getNetwork().isolateMachine(SimulatedCluster.getAddress(lostName));
         cluster.destroyNode(lostName);
-        cluster.waitFor(Duration.ofSeconds(5));
-        cluster.killNode(listNodes().getFirst());
-        cluster.startNode(listNodes().getFirst());
+        cluster.waitFor(Duration.ofSeconds(delaySeconds));
+        List<String> crashedNames = List.copyOf(listNodes().subList(0, crashCount));
+        crashedNames.forEach(cluster::killNode);
+        crashedNames.forEach(cluster::startNode);
 
         waitUntilReplicasServe();
         checkAnswers();

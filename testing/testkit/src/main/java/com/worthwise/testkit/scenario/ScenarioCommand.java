@@ -38,7 +38,7 @@ import picocli.CommandLine.Spec;
                   faults, clock jumps, embedder faults and splits.
                 hot-split (60 million chunks, at 2,000 writes/s; 0.01)
                   A workspace grows and is split repeatedly. Exact searches must not change, and no write
-                  may be refused.
+                  may be refused, which needs spare CPU for the copies.
                 large-search (60 million chunks, at 2,000 edits/s and 480 searches/s; 0.01)
                   That workspace takes edits and searches. The report has their cost, latency and recall,
                   also after half of the pages have new topics.
