@@ -12,10 +12,14 @@ their gateways served outdated pages and acknowledged writes. Those were kept on
 | The former voters reach | Rule |
 |---|---|
 | The other nodes again | Each request waits for a probe of the controller's members that began after it arrived, on new connections. Any member that routes to a replacement ends the service, and tells the gateway on that node the route |
-| The bucket | `recover` first names the partition in the witness record, and waits for the lease of 10 s. They then refuse it. If that recovery fails, the entry lapses after five minutes with a controller |
+| The bucket | `recover` first names the partition and its range in the witness record, and waits for the lease of 10 s. They then refuse those keys until a heartbeat has followed the recorded end of the recovery |
+| The bucket and the controller, which the node of `recover` does not reach | With a backup, `recover` refuses to lose writes without a controller. A recovery of the controller stops the other side through its timeline |
 | The controller, but not the node of `recover` | The controller refuses the recovery, because the partition has a leader |
 
-On real processes, the tester's script lost 4 of 994 writes and had 3 stale reads before the fix, and none in three runs after it.
+A second tester (a model) broke the first version in three ways. Its entry had no range, so a child whose split the survivor had missed kept serving. A recovery without the controller still discarded a majority that had one.
+The entry of a refused recovery stopped the partition in a later outage of the controller. That now happens only for five minutes after a start or the entry, and only if the recovery's outcome stayed unknown.
+
+On real processes, the first tester's script lost 4 of 994 writes and had 3 stale reads before the fix, and none in three runs after it.
 
 **Tests.** `CompetingRecoveriesTest.formerVotersServeNoRequestOnce*` and `recoveryIsRefusedWhile*`, and `FormerVotersWitnessTest`.
 

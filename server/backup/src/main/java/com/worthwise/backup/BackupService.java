@@ -108,8 +108,7 @@ public final class BackupService implements RoleService, ControllerLink.Particip
         registerHandler(BackupMethods.COMPARE_SURVIVOR, comparison::compareSurvivor);
         registerHandler(
                 BackupMethods.ANNOUNCE_REPLACEMENT,
-                partitionId ->
-                        monitor.announceReplacement(partitionId.getValue()).thenApply(_ -> Empty.getDefaultInstance()));
+                replacement -> monitor.announceReplacement(replacement).thenApply(_ -> Empty.getDefaultInstance()));
         return monitor.fetchMembership();
     }
 

@@ -1,6 +1,8 @@
 package com.worthwise.log;
 
 import com.google.protobuf.Empty;
+import com.worthwise.protocol.KeyRanges;
+import com.worthwise.protocol.PartitionEpochs;
 import com.worthwise.protocol.TimelineMethods;
 import com.worthwise.protocol.Timelines;
 import com.worthwise.protocol.message.HeartbeatRequest;
@@ -38,13 +40,13 @@ final class ReplacementGuard implements ControllerLink.Participant {
     private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(100);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
-    /** By then, an announced recovery has replaced its partition or has failed. */
+    /** By then, an announced recovery has ended, even if its node has failed before it could record that. */
     private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 300_000;
 
     private final NodeContext context;
     private final NodeEnvironment environment;
 
-    /** When a heartbeat first followed each announcement. */
+    /** When a heartbeat response first arrived after each announcement. */
     private final Map<WitnessRecord.Replacement, Long> heartbeatMillisByAnnouncement = new ConcurrentHashMap<>();
 
     /** The nodes that have accepted the connection of their last probe without a response, as a paused process does. */
@@ -86,7 +88,7 @@ final class ReplacementGuard implements ControllerLink.Participant {
         replacedPartitionIds = List.copyOf(response.getReplacedPartitionIdsList());
         heartbeatMillis = pendingHeartbeatMillis;
         for (WitnessRecord.Replacement announcement : context.timeline().listAnnouncedReplacements()) {
-            heartbeatMillisByAnnouncement.putIfAbsent(announcement, heartbeatMillis);
+            heartbeatMillisByAnnouncement.putIfAbsent(announcement, getNowMillis());
         }
     }
 
@@ -100,7 +102,7 @@ final class ReplacementGuard implements ControllerLink.Participant {
         if (!conflict.isEmpty()) {
             throw new RpcException(RpcStatus.UNAVAILABLE, conflict);
         }
-        if (!hasRecentHeartbeat() && isAnnounced(partitionId)) {
+        if (!hasRecentHeartbeat() && isAnnounced(partition)) {
             throw new RpcException(
                     RpcStatus.UNAVAILABLE,
                     "the backup's witness has a forced recovery of partitionId=" + partitionId
@@ -108,12 +110,23 @@ final class ReplacementGuard implements ControllerLink.Participant {
         }
     }
 
-    private boolean isAnnounced(long partitionId) {
+    private boolean isAnnounced(PartitionDescriptor partition) {
         return context.timeline().listAnnouncedReplacements().stream()
-                .filter(announcement -> announcement.getPartitionId() == partitionId)
-                .map(heartbeatMillisByAnnouncement::get)
-                .anyMatch(firstMillis ->
-                        firstMillis == null || heartbeatMillis < firstMillis + ANNOUNCEMENT_LIFETIME_MILLIS);
+                .anyMatch(announcement -> canReplace(announcement, partition) && !isOutcomeKnown(announcement));
+    }
+
+    /** A survivor that has missed a split takes the keys of the children too. */
+    private static boolean canReplace(WitnessRecord.Replacement announcement, PartitionDescriptor partition) {
+        return announcement.getPartitionId() == partition.getPartitionId()
+                || (announcement.getEpoch() != 0
+                        && KeyRanges.isOverlapping(announcement.getRange(), partition.getRange())
+                        && !PartitionEpochs.hasLaterRecovery(partition.getEpoch(), announcement.getEpoch()));
+    }
+
+    private boolean isOutcomeKnown(WitnessRecord.Replacement announcement) {
+        Long firstMillis = heartbeatMillisByAnnouncement.get(announcement);
+        return firstMillis != null
+                && heartbeatMillis >= firstMillis + (announcement.getEnded() ? 0 : ANNOUNCEMENT_LIFETIME_MILLIS);
     }
 
     private boolean hasRecentHeartbeat() {

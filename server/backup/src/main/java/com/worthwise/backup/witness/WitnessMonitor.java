@@ -43,7 +43,7 @@ public final class WitnessMonitor {
     /** Covers a read, a write, and the read that confirms it. */
     private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int MAX_REPLACEMENT_COUNT = 4096;
+    private static final int MAX_REPLACEMENT_COUNT = 1024;
 
     private final NodeTimeline timeline;
     private final Bucket bucket;
@@ -67,8 +67,9 @@ public final class WitnessMonitor {
     private volatile String readFailure = "";
     private volatile String writeFailure = "";
 
-    /** {@code recorded} completes once a record after {@code afterSequence} has the partition, or with false if that has timed out. */
-    private record Announcement(long afterSequence, CompletableFuture<Boolean> recorded) {}
+    /** {@code recorded} completes once a record after {@code afterSequence} has {@code entry}, or with false if that has timed out. */
+    private record Announcement(
+            WitnessRecord.Replacement entry, long afterSequence, CompletableFuture<Boolean> recorded) {}
 
     /** {@code ownerMembershipSource} has the controller's membership while this node leads it and writes the manifests. */
     public WitnessMonitor(
@@ -101,15 +102,16 @@ public final class WitnessMonitor {
     }
 
     /** Implements {@code BackupMethods.ANNOUNCE_REPLACEMENT}. */
-    public CompletableFuture<Boolean> announceReplacement(long partitionId) {
-        Announcement announcement = announcementsByPartitionId.computeIfAbsent(
-                partitionId, _ -> new Announcement(newest.getSequence(), new CompletableFuture<>()));
+    public CompletableFuture<Boolean> announceReplacement(WitnessRecord.Replacement entry) {
+        long partitionId = entry.getPartitionId();
+        Announcement announcement = new Announcement(entry, newest.getSequence(), new CompletableFuture<>());
+        announcementsByPartitionId.put(partitionId, announcement);
         bucket.tasks()
                 .waitFor(ANNOUNCEMENT_TIMEOUT)
                 .thenRun(() -> announcement.recorded().complete(false));
         return announcement.recorded().thenCompose(recorded -> {
             announcementsByPartitionId.remove(partitionId, announcement);
-            if (!recorded) {
+            if (!recorded && !entry.getEnded()) {
                 LOGGER.warn(
                         "the witness has not recorded the recovery of partition {}, so members that are cut off can still serve. {}",
                         partitionId,
@@ -198,7 +200,9 @@ public final class WitnessMonitor {
     private void confirmAnnouncements() {
         for (WitnessRecord.Replacement replacement : listReplacements(timeline.getBucketTimeline())) {
             Announcement announcement = announcementsByPartitionId.get(replacement.getPartitionId());
-            if (announcement != null && replacement.getSequence() > announcement.afterSequence()) {
+            if (announcement != null
+                    && replacement.getSequence() > announcement.afterSequence()
+                    && replacement.getEnded() == announcement.entry().getEnded()) {
                 announcement.recorded().complete(true);
             }
         }
@@ -233,9 +237,8 @@ public final class WitnessMonitor {
                 WitnessRecord.newBuilder().setSequence(newest.getSequence() + 1).setTimeline(own);
         List<WitnessRecord.Replacement> replacements = new ArrayList<>(listReplacements(own));
         replacements.removeIf(replacement -> announcementsByPartitionId.containsKey(replacement.getPartitionId()));
-        for (long partitionId : announcementsByPartitionId.keySet()) {
-            replacements.add(WitnessRecord.Replacement.newBuilder()
-                    .setPartitionId(partitionId)
+        for (Announcement announcement : announcementsByPartitionId.values()) {
+            replacements.add(announcement.entry().toBuilder()
                     .setSequence(next.getSequence())
                     .build());
         }

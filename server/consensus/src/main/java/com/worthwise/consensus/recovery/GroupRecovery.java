@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Sends the steps of an operator's recovery to the replicas of one group. */
@@ -94,9 +95,11 @@ public final class GroupRecovery {
                     groupId, "the group has the leader " + leader.getReplica().getAddress());
         }
         if (group.isLostPartition()) {
-            return announceReplacement()
-                    .thenCompose(_ -> authority.replaceLostPartition(groupId, listSurvivingPartitions(allGroups)))
-                    .thenCompose(replacement -> publishReplacement(replacement, ""));
+            return runWithWitness(
+                    PartitionLocation.getDefaultInstance(),
+                    () -> authority
+                            .replaceLostPartition(groupId, listSurvivingPartitions(allGroups))
+                            .thenCompose(replacement -> publishReplacement(replacement, "")));
         }
         ReplicaSummary best = group.findBestReplica().orElse(null);
         if (best == null) {
@@ -116,16 +119,21 @@ public final class GroupRecovery {
                     .thenApply(_ -> PartitionReplacement.getDefaultInstance());
         }
         // The former voters stop first, so that the comparison sees their last restore point.
-        return announceReplacement()
-                .thenCompose(_ -> replaceOutdatedSurvivor(survivorAddress, allGroups))
-                .thenCompose(filled -> filled.map(replacement -> publishReplacement(replacement, ""))
-                        .orElseGet(() -> continueFromSurvivor(best, step)));
+        return runWithWitness(
+                host.descriptionParser.apply(best.getStateDescription()),
+                () -> replaceOutdatedSurvivor(survivorAddress, allGroups)
+                        .thenCompose(filled -> filled.map(replacement -> publishReplacement(replacement, ""))
+                                .orElseGet(() -> continueFromSurvivor(best, step))));
     }
 
-    private CompletableFuture<?> announceReplacement() {
+    private CompletableFuture<PartitionReplacement> runWithWitness(
+            PartitionLocation survivor, Supplier<CompletableFuture<PartitionReplacement>> recovery) {
         return usesBackup() && !group.listUnreachableMembers().isEmpty()
-                ? host.recoveryAuthority.announceReplacement(group.groupId(), listReachableAddresses())
-                : CompletableFuture.completedFuture(true);
+                ? host.recoveryAuthority.runWithWitness(
+                        survivor.toBuilder().setPartitionId(group.groupId()).build(),
+                        listReachableAddresses(),
+                        recovery)
+                : recovery.get();
     }
 
     /** If every quorum has a reachable voter, the others can neither serve nor have written anything to the backup that it lacks. */

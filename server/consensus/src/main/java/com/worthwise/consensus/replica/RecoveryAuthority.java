@@ -8,6 +8,7 @@ import com.worthwise.runtime.rpc.RpcStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Names the history that a forced recovery begins, so that the former voters share no group with it: a new timeline for the
@@ -49,9 +50,15 @@ public interface RecoveryAuthority {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
-    /** Completes once the unreachable members of {@code partitionId} have stopped serving, if one of {@code logAddresses} has a witness that they reach. */
-    default CompletableFuture<?> announceReplacement(long partitionId, List<String> logAddresses) {
-        return CompletableFuture.completedFuture(true);
+    /**
+     * Runs {@code recovery} once the unreachable members of {@code partition} have stopped serving, if one of {@code logAddresses} has a
+     * witness that they reach. That stops only members without a controller, so with a backup it fails unless this node reaches the controller.
+     */
+    default CompletableFuture<PartitionReplacement> runWithWitness(
+            PartitionLocation partition,
+            List<String> logAddresses,
+            Supplier<CompletableFuture<PartitionReplacement>> recovery) {
+        return recovery.get();
     }
 
     /** Tells the reachable nodes of the controller that this node has founded, and gives it a directory of {@code survivors}. */

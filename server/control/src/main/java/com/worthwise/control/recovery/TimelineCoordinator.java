@@ -2,7 +2,6 @@ package com.worthwise.control.recovery;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
 import com.google.protobuf.MessageLite;
 import com.worthwise.consensus.host.RaftHost;
 import com.worthwise.consensus.replica.RecoveryAuthority;
@@ -25,6 +24,7 @@ import com.worthwise.protocol.message.StartTimelineRequest;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.SurvivorHistory;
 import com.worthwise.protocol.message.Timeline;
+import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.routing.ReplicaGroupClient;
 import com.worthwise.routing.node.NodeContext;
 import com.worthwise.runtime.Futures;
@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,12 +146,8 @@ public final class TimelineCoordinator implements RecoveryAuthority {
 
     @Override
     public CompletableFuture<PartitionReplacement> startReplacement(long partitionId) {
-        ReplacePartitionRequest request = ReplacePartitionRequest.newBuilder()
-                .setPartitionId(partitionId)
-                .setSource(ReplacePartitionRequest.Source.SURVIVOR)
-                .build();
         // A survivor can continue while the controller is down, under an ID that no controller has allocated.
-        return callController(ControlMethods.REPLACE_PARTITION, request).exceptionally(failure -> {
+        return allocateReplacementId(partitionId).exceptionally(failure -> {
             RpcException cause = RpcException.fromFailure(failure);
             if (cause.getStatus() == RpcStatus.REJECTED) {
                 throw cause;
@@ -198,8 +195,54 @@ public final class TimelineCoordinator implements RecoveryAuthority {
     }
 
     @Override
-    public CompletableFuture<?> announceReplacement(long partitionId, List<String> logAddresses) {
-        return callBackupNode(logAddresses, BackupMethods.ANNOUNCE_REPLACEMENT, Int64Value.of(partitionId));
+    public CompletableFuture<PartitionReplacement> runWithWitness(
+            PartitionLocation partition,
+            List<String> logAddresses,
+            Supplier<CompletableFuture<PartitionReplacement>> recovery) {
+        WitnessRecord.Replacement.Builder entry = WitnessRecord.Replacement.newBuilder()
+                .setPartitionId(partition.getPartitionId())
+                .setEpoch(partition.getEpoch());
+        if (partition.hasRange()) {
+            entry.setRange(partition.getRange());
+        }
+        return requireControllerIfBackedUp(partition.getPartitionId())
+                .thenCompose(_ -> callBackupNode(logAddresses, BackupMethods.ANNOUNCE_REPLACEMENT, entry.build()))
+                .thenCompose(announced -> recovery.get().whenComplete((_, failure) -> {
+                    if (announced.isPresent()
+                            && (failure == null
+                                    || RpcException.fromFailure(failure).getStatus() == RpcStatus.REJECTED)) {
+                        callBackupNode(
+                                logAddresses,
+                                BackupMethods.ANNOUNCE_REPLACEMENT,
+                                entry.setEnded(true).build());
+                    }
+                }));
+    }
+
+    /** The request changes nothing but the next ID. The controller rejects it if the partition has a leader. */
+    private CompletableFuture<?> requireControllerIfBackedUp(long partitionId) {
+        if (!context.timeline().hasBackup()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return allocateReplacementId(partitionId).exceptionally(failure -> {
+            RpcException cause = RpcException.fromFailure(failure);
+            throw cause.getStatus() == RpcStatus.REJECTED
+                    ? cause
+                    : new RpcException(
+                            RpcStatus.REJECTED,
+                            "no controller answers, so this node can be cut off from a cluster that still serves partition "
+                                    + partitionId
+                                    + ". If the controller has lost its majority, first run `recover --controller`");
+        });
+    }
+
+    private CompletableFuture<PartitionReplacement> allocateReplacementId(long partitionId) {
+        return callController(
+                ControlMethods.REPLACE_PARTITION,
+                ReplacePartitionRequest.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setSource(ReplacePartitionRequest.Source.SURVIVOR)
+                        .build());
     }
 
     /** Calls the first of {@code logAddresses} that has {@code backup.url}. Returns nothing if none has. */

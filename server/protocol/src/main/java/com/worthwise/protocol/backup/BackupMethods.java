@@ -2,7 +2,6 @@ package com.worthwise.protocol.backup;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
 import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.BackupJobStatus;
 import com.worthwise.protocol.message.BackupOperationRequest;
@@ -19,6 +18,7 @@ import com.worthwise.protocol.message.RestoreRecords;
 import com.worthwise.protocol.message.RestoreStep;
 import com.worthwise.protocol.message.RestoreStepResponse;
 import com.worthwise.protocol.message.SurvivorHistory;
+import com.worthwise.protocol.message.WitnessRecord;
 import com.worthwise.protocol.message.WriteResponse;
 import com.worthwise.runtime.rpc.RpcMethod;
 
@@ -71,11 +71,11 @@ public final class BackupMethods {
             new RpcMethod<>(869, "compare_survivor_with_backup", SurvivorHistory.parser(), BoolValue.parser());
 
     /**
-     * A log node with {@code backup.url}, from cluster version 5. Any other answers UNAVAILABLE. It takes a partition ID, and responds once
+     * A log node with {@code backup.url}, from cluster version 5. Any other answers UNAVAILABLE. It sets the sequence, and responds once
      * the members that reach the bucket but no controller have stopped serving that partition, or once the bucket has failed.
      */
-    public static final RpcMethod<Int64Value, Empty> ANNOUNCE_REPLACEMENT =
-            new RpcMethod<>(870, "announce_replacement", Int64Value.parser(), Empty.parser());
+    public static final RpcMethod<WitnessRecord.Replacement, Empty> ANNOUNCE_REPLACEMENT =
+            new RpcMethod<>(870, "announce_replacement", WitnessRecord.Replacement.parser(), Empty.parser());
 
     /**
      * A replica that waits for a forced recovery, from cluster version 5. It returns the next block of an increment from its unapplied

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -48,12 +49,12 @@ class FormerVotersWitnessTest {
                 .forEach(isolatedNames::add);
         survivorName = isolatedNames.removeLast();
         isolatedNames.add(GATEWAY_NAME);
-        isolateMembers();
     }
 
     @ParameterizedTest(name = "paused {0}")
     @ValueSource(booleans = {false, true})
     void formerVotersServeNoRequestDuringTheCut(boolean paused) {
+        isolateMembers();
         List<String> pausedNames = paused ? isolatedNames.subList(0, 2) : List.of();
         pausedNames.forEach(cluster::pauseNode);
 
@@ -68,14 +69,45 @@ class FormerVotersWitnessTest {
     }
 
     @Test
-    void partitionServesWithoutTheControllerAgainAfterAFailedRecovery() {
+    void partitionServesWithoutTheControllerAgainAfterARefusedRecovery() {
+        isolateMembers();
         cluster.getSimulation().schedule(Duration.ofSeconds(8), cluster::healPartitions);
         assertThatThrownBy(this::forcePartition).hasMessageContaining("leader");
         assertThat(sendRequest(GATEWAY_NAME, "PUT")).isEqualTo(200);
-
-        cluster.waitFor(Duration.ofMinutes(6));
+        cluster.waitFor(Duration.ofSeconds(10));
 
         isolateMembers();
+
+        cluster.healPartitions();
+        isolatedNames.forEach(source::restartNode);
+        cluster.waitFor(Duration.ofSeconds(10));
+        isolateMembers();
+    }
+
+    @Test
+    void childWhoseSplitTheSurvivorHasMissedStopsToo() {
+        source.isolateNodes(List.of(survivorName));
+        source.requireOutcome("succeeded", "splits", new TreeMap<>(Map.of("store", "log", "workspace_id", "notes")));
+        assertThat(cluster.waitForPartition("notes", _ -> true).shardId()).isNotEqualTo("1");
+        cluster.healPartitions();
+        isolateMembers();
+
+        forcePartition();
+
+        assertThat(sendRequest(GATEWAY_NAME, "PUT")).isNotEqualTo(200);
+    }
+
+    @Test
+    void recoveryAtANodeThatIsCutOffFromTheControllerIsRefused() {
+        source.isolateNodes(List.of(survivorName));
+        cluster.waitFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(this::forcePartition).hasMessageContaining("recover --controller");
+
+        source.putDocument("notes", "page", Map.of("text", "kept"));
+        cluster.healPartitions();
+        cluster.waitFor(Duration.ofSeconds(20));
+        assertThat(source.readText("notes", "page")).isEqualTo("kept");
     }
 
     private void isolateMembers() {
