@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.worthwise</groupId>
   <artifactId>worthwise</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Log-first ingestion and search pipeline for team notes</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.worthwise</groupId>
     <artifactId>worthwise</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>worthwise-benchmarks</artifactId>
   <description>The comparison with PostgreSQL and OpenSearch. Not part of the shipped program</description>

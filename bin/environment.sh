@@ -48,7 +48,8 @@ build_if_needed() {
     if command -v flock >/dev/null; then flock 9; fi
     is_build_current && exit
     echo "Building Worthwise..." >&2
-    rm -rf target/lib.new tools/cli/target/lib
+    # A jar of another version would match the pattern below.
+    rm -rf target/lib.new tools/cli/target/{lib,worthwise-cli-*.jar}
     mkdir -p target/lib.new/tools
     touch target/lib.new/build-start
     if ! mvn -B -q -T 1C -pl tools/cli -am -Dmaven.test.skip=true package >target/build.log 2>&1 </dev/null; then

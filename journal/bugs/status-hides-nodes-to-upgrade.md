@@ -4,10 +4,10 @@
 
 **How it showed.** The manual said to finalize once every node shows the new version, but all three showed 0.2.0. `upgrade finalize` did refuse, and named the old node.
 
-**Cause.** The column has the build's version, which only a release raises. The finalization depends on the cluster versions that the nodes support.
+**Cause.** Nobody had raised the build's version after the release. And the finalization depends on the cluster versions that the nodes support.
 
-**Fix.** During an upgrade, `status` names the nodes that support no higher cluster version. The manual's step now waits for the line that says that the version can be raised.
+**Fix.** The version is 0.3.0. During an upgrade, `status` also names the nodes that support no higher cluster version. The manual's step now waits for the line that says that the version can be raised.
 
 **Test.** `RollingRestartTest.upgradesGoesBackAndFinalizes*`.
 
-**Cost.** None. An unreleased build still has the version of the last release.
+**Cost.** None. The build scripts now delete the previous jar, which the new version would otherwise have joined on the class path.

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.worthwise</groupId>
     <artifactId>worthwise</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>worthwise-vector</artifactId>
