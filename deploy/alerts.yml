@@ -88,7 +88,7 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} shards or partitions have a replica that does not serve"
+          summary: "{{ $value }} shards or partitions lack a serving replica, or a lost log node is not replaced"
           description: >-
             Another failure could cause an outage. A repair needs a spare node with the role and free disk space, so add
             one.

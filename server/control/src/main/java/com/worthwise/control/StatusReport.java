@@ -27,6 +27,7 @@ import com.worthwise.protocol.message.Role;
 import com.worthwise.protocol.message.ShardDescriptor;
 import com.worthwise.protocol.message.ShardTransition;
 import com.worthwise.protocol.message.StoreReplicaStatus;
+import com.worthwise.routing.health.ProblemKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -114,8 +115,25 @@ final class StatusReport {
                     }
                     if (address.equals(cluster.context().getAddress())) {
                         backupProblem.ifPresent(entry::addProblems);
+                        findUnreplacedLogNodes().ifPresent(entry::addProblems);
                     }
                 });
+    }
+
+    /** A recovery removes the lost member from its groups, so no replica's state shows this. A cluster that was always small has no problem. */
+    private Optional<NodeProblem> findUnreplacedLogNodes() {
+        long logNodeCount = registry.getNodes().stream()
+                .filter(node -> node.descriptor.getRolesList().contains(Role.LOG))
+                .count();
+        int requiredCount = PlannerLimits.getReplicationFactor(Role.LOG);
+        boolean unreplaced = logNodeCount < requiredCount
+                && cluster.context().state.getNodes().stream()
+                        .anyMatch(record -> record.getLost()
+                                && record.getNode().getRolesList().contains(Role.LOG));
+        return unreplaced
+                ? Optional.of(ProblemKind.REDUNDANCY_REDUCED.createNodeProblem("only " + logNodeCount + " of "
+                        + requiredCount + " log nodes remain after `worthwise recover`, so add a node"))
+                : Optional.empty();
     }
 
     /** Returns the state of a node that is not up, or of a replica on {@code address} that has no report. */

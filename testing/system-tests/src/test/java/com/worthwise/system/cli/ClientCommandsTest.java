@@ -291,7 +291,9 @@ final class ClientCommandsTest {
         assertThat(runInWorkspace("status", "--json").requireJson().get("shards"))
                 .hasSize(shardCount + 1);
         assertThat(runInWorkspace("compact").requireOutput()).contains("succeeded");
-        assertThat(runInWorkspace("status").requireOutput()).contains("gateway-2", "EPOCH");
+        assertThat(runInWorkspace("status").requireOutput())
+                .contains("gateway-2", "EPOCH")
+                .doesNotContain("Healthy");
     }
 
     private int getWriteStatus(WorthwiseClient writer) {

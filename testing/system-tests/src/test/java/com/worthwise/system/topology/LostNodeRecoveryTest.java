@@ -53,6 +53,29 @@ class LostNodeRecoveryTest {
                 .allMatch(replica -> replica.appliedVersion() > SKIPPED_VERSION_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusHasAProblemUntilTheLostLogNodeIsReplaced(boolean losesMajority) {
+        leaveLatestWritesInTheWalOfNode2();
+        if (losesMajority) {
+            cluster.destroyNode("node-3");
+            recoverLostNode("node-2", "node-3", true);
+        }
+        recoverLostNode("node-2", "node-1", losesMajority);
+
+        loaded.waitForStatus(
+                "the problem",
+                status -> status.problems().stream()
+                        .anyMatch(problem ->
+                                problem.detail().contains("only " + (losesMajority ? 1 : 2) + " of 3 log nodes")));
+
+        loaded.joinNode("all");
+        if (losesMajority) {
+            loaded.joinNode("all");
+        }
+        loaded.waitForStatus("a status without a problem", ClusterStatus::isHealthy);
+    }
+
     @Test
     void forcesOneGroupAtTheBestLogAndShowsUnappliedEntries() {
         leaveLatestWritesInTheWalOfNode2();

@@ -35,7 +35,7 @@ public final class StatusCommand extends ClientCommand {
         return 0;
     }
 
-    private static String formatStatus(ClusterStatus status) {
+    private String formatStatus(ClusterStatus status) {
         List<List<String>> nodes = new ArrayList<>(List.of(List.of("NODE", "ROLES", "STATE", "ADDRESS", "VERSION")));
         for (ClusterStatus.Node node : status.nodes()) {
             nodes.add(List.of(
@@ -74,7 +74,7 @@ public final class StatusCommand extends ClientCommand {
     }
 
     /** Only a cluster without any problem gets the word "Healthy". */
-    private static String formatProblems(ClusterStatus status) {
+    private String formatProblems(ClusterStatus status) {
         List<ClusterStatus.ClusterProblem> problems = status.problems();
         String note = status.nodes().stream()
                         .anyMatch(
@@ -82,7 +82,10 @@ public final class StatusCommand extends ClientCommand {
                 ? "Nodes of release 0.2.0 report no problem of the backup, a restore or the erasure.\n"
                 : "";
         if (problems == null ? status.isEveryReplicaServing() : problems.isEmpty()) {
-            return note + "Healthy: no problem is reported.";
+            return note
+                    + (workspaceId == null
+                            ? "Healthy: no problem is reported."
+                            : "No node and no shard of this workspace has a problem. Omit --workspace to check the other shards.");
         }
         return note
                 + (problems == null

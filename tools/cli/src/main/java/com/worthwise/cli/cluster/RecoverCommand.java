@@ -189,7 +189,7 @@ public final class RecoverCommand extends PrintingCommand {
                                 .toList()),
                 () -> name + " is removed, and "
                         + (response.getRecoveredGroupIdsCount() + response.getLossyGroupIdsCount())
-                        + " groups continue without it. When status is healthy, run: worthwise verify");
+                        + " groups continue without it. Add nodes until status is healthy, and run: worthwise verify");
     }
 
     private void forceGroup(long groupId) throws IOException, InterruptedException {
@@ -207,7 +207,7 @@ public final class RecoverCommand extends PrintingCommand {
                 () -> (groupId == CONTROLLER_GROUP_ID
                                 ? describeController(replacement)
                                 : describeReplacement(replacement))
-                        + " When status is healthy, run: worthwise verify");
+                        + " Add nodes until status is healthy, and run: worthwise verify");
     }
 
     private void adoptNodes() throws IOException, InterruptedException {
@@ -223,7 +223,7 @@ public final class RecoverCommand extends PrintingCommand {
         String timelineId = Timelines.formatId(timeline);
         printResult(
                 Map.of("adopted_nodes", adoptedNodes, "timeline", timelineId),
-                () -> "Moved " + String.join(", ", adoptedNodes) + " to timeline " + timelineId
+                () -> "Timeline " + timelineId + " now includes " + String.join(", ", adoptedNodes)
                         + ". Status lists the log replicas that were quarantined.");
     }
 
