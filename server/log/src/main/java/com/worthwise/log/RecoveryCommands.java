@@ -71,10 +71,14 @@ final class RecoveryCommands {
             if (lastVersion <= afterVersion) {
                 continue;
             }
-            if (last == null || last.getLastVersion() != afterVersion || last.getWriterId() != command.getWriterId()) {
+            if (last == null
+                    || last.getLastVersion() != afterVersion
+                    || last.getWriterId() != command.getWriterId()
+                    || !last.getRange().equals(command.getOutcomes().getRange())) {
                 last = history.addUnappliedWritesBuilder()
                         .setAfterVersion(afterVersion)
-                        .setWriterId(command.getWriterId());
+                        .setWriterId(command.getWriterId())
+                        .setRange(command.getOutcomes().getRange());
             }
             last.setLastVersion(lastVersion);
         }

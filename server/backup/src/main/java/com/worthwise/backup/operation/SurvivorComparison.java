@@ -89,8 +89,10 @@ public final class SurvivorComparison {
 
     /** Returns true if {@code chains} have every acknowledged write of {@code survivor}, and one of them has more. */
     static boolean isNewer(List<ObjectChain> chains, SurvivorHistory survivor) {
-        List<Relation> relations =
-                chains.stream().map(chain -> compareChain(chain, survivor)).toList();
+        List<Relation> relations = chains.stream()
+                .map(chain -> compareChain(
+                        chain, followsSplit(chain, chains) ? selectWritesAfterSplit(survivor, chain) : survivor))
+                .toList();
         return relations.contains(Relation.NEWER) && !relations.contains(Relation.INCOMPLETE);
     }
 
@@ -115,6 +117,24 @@ public final class SurvivorComparison {
                 && chain.getRecoveryCount()
                         == PartitionEpochs.getRecoveryCount(
                                 survivor.getLocation().getEpoch());
+    }
+
+    /** A part whose export is late keeps the chain from before the split, which is of an earlier round than the other part's. */
+    private static boolean followsSplit(ObjectChain chain, List<ObjectChain> chains) {
+        return chains.size() > 1
+                && chains.stream().allMatch(other -> other.getCompleteMillis() <= chain.getCompleteMillis());
+    }
+
+    /** A write that was evaluated for the undivided range either precedes the split, and so is in {@code chain}, or was never committed. */
+    private static SurvivorHistory selectWritesAfterSplit(SurvivorHistory survivor, ObjectChain chain) {
+        return survivor.toBuilder()
+                .clearUnappliedWrites()
+                .addAllUnappliedWrites(survivor.getUnappliedWritesList().stream()
+                        .filter(writes ->
+                                !writes.getRange().equals(survivor.getLocation().getRange())
+                                        && KeyRanges.isOverlapping(writes.getRange(), chain.getRange()))
+                        .toList())
+                .build();
     }
 
     private static Relation compareChain(ObjectChain chain, SurvivorHistory survivor) {

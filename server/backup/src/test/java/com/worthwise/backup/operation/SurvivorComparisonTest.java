@@ -59,6 +59,20 @@ class SurvivorComparisonTest {
         assertThat(isNewer(9, 20)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000,true", "1000,false"})
+    void discardsUncommittedWritesIfTheIdlePartWasExportedAfterTheSplit(long idleCompleteMillis, boolean expected) {
+        addWrites(10, 11, WRITER_ID);
+        ObjectChain idle = ObjectChain.newBuilder()
+                .setVersion(10)
+                .setCompleteMillis(idleCompleteMillis)
+                .build();
+        ObjectChain written =
+                ObjectChain.newBuilder().setVersion(60).setCompleteMillis(2000).build();
+        assertThat(SurvivorComparison.isNewer(List.of(idle, written), survivor.build()))
+                .isEqualTo(expected);
+    }
+
     @Test
     void ignoresAChainFromBeforeTheLastForcedRecovery() {
         survivor.getLocationBuilder().setEpoch(PartitionEpochs.FORCED_RECOVERY_INCREMENT);

@@ -49,8 +49,7 @@ class OutdatedSurvivorSimulationTest {
     void partitionContinuesFromTheBackup(boolean missesSplit) {
         source.isolateNodes(List.of(survivorName));
         if (missesSplit) {
-            source.requireOutcome(
-                    "succeeded", "splits", new TreeMap<>(Map.of("store", "log", "workspace_id", "notes-0")));
+            splitPartition();
         }
         source.requireSuccess("DELETE", "/v1/workspaces/notes-1/documents/page", null);
         long lastVersion = source.putDocument("notes-0", "page", Map.of("text", "backed up"));
@@ -67,8 +66,9 @@ class OutdatedSurvivorSimulationTest {
         source.verifyStores();
     }
 
-    @Test
-    void deposedLeaderWithHigherVersionsContinuesFromTheBackup() {
+    @ParameterizedTest(name = "missed split {0}")
+    @ValueSource(booleans = {false, true})
+    void deposedLeaderWithHigherVersionsContinuesFromTheBackup(boolean missesSplit) {
         String leaderName = source.cluster
                 .waitForPartition("notes-0", shard -> shard.leader() != null)
                 .leader();
@@ -82,14 +82,18 @@ class OutdatedSurvivorSimulationTest {
         source.cluster.createConnection().sendRequest("POST", "/v1/batch", Map.of("operations", puts));
         source.cluster.waitFor(Duration.ofMillis(100));
         source.isolateNodes(List.of(leaderName));
+        if (missesSplit) {
+            splitPartition();
+        }
         source.putDocument("notes-0", "page", Map.of("text", "backed up"));
         flushBackup();
         followerNames.forEach(source.cluster::destroyNode);
         source.cluster.healPartitions();
 
         assertThat(source.cluster.declareLost(leaderName, followerNames).getReplacementsList())
-                .singleElement()
-                .matches(PartitionReplacement::getSurvivorOutdated);
+                .isNotEmpty()
+                .allMatch(PartitionReplacement::getEmpty)
+                .anyMatch(PartitionReplacement::getSurvivorOutdated);
 
         assertThat(source.readText("notes-0", "page")).isEqualTo("backed up");
     }
@@ -135,6 +139,10 @@ class OutdatedSurvivorSimulationTest {
     /** It does not wait for the replicas of an isolated node. */
     private void flushBackup() {
         source.requireOutcome("succeeded", "backup/flushes", Map.of());
+    }
+
+    private void splitPartition() {
+        source.requireOutcome("succeeded", "splits", new TreeMap<>(Map.of("store", "log", "workspace_id", "notes-0")));
     }
 
     private void writePages(String text) {
