@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
 
     /** Every call is checked for this long after a mismatch, because a load balancer may still have both models. */
     private static final long MISMATCH_PROBATION_MILLIS = 600_000;
+
+    /** A server that takes one input must pass this many checks in a row before its first document vector, and after a mismatch. */
+    private static final int CONSECUTIVE_CHECK_COUNT = 32;
+
+    /** One more check after this many calls keeps a round robin from sending all texts to one server, and all checks to others. */
+    private static final int CALLS_PER_EXTRA_CHECK = 8;
 
     /** Searches ask the controller for the first record only this long, because a cluster may never get one. */
     private static final long LATE_REFRESH_PERIOD_MILLIS = 10_000;
@@ -66,6 +73,9 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
     private final long callCheckIntervalMillis;
     private final long idleCheckIntervalMillis;
     private final AtomicLong lateRefreshEndMillis = new AtomicLong(Long.MAX_VALUE);
+
+    private final AtomicInteger remainingCheckCount = new AtomicInteger(CONSECUTIVE_CHECK_COUNT);
+    private final AtomicLong singleInputCallCount = new AtomicLong();
 
     private volatile StoredSample.Source sampleSource = StoredSample.Source.NONE;
     private volatile ReferenceMode mode = ReferenceMode.COMBINED;
@@ -290,8 +300,31 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
         return client.embedInputs(texts, List.of(), traceHeaders)
                 .thenCompose(response -> checkDue || !verifier.isVerifiedName(response.model())
                         ? checkAfterCall(response.model())
+                                .thenCompose(_ -> checkOtherServers(response.model()))
                                 .thenCompose(_ -> releaseAfterSeparateCheck(texts, traceHeaders, response))
                         : CompletableFuture.completedFuture(releaseVectors(response.vectors())));
+    }
+
+    /** Without combined requests, only many separate checks can show that a load balancer has another model too. */
+    private CompletableFuture<?> checkOtherServers(String servedModel) {
+        if (!embedsDocuments || client.getMaxBatchInputs() > 1) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (singleInputCallCount.incrementAndGet() % CALLS_PER_EXTRA_CHECK == 0) {
+            remainingCheckCount.accumulateAndGet(1, Math::max);
+        }
+        return runRemainingChecks(servedModel);
+    }
+
+    /** Concurrent calls share the checks. */
+    private CompletableFuture<Boolean> runRemainingChecks(String servedModel) {
+        if (remainingCheckCount.get() <= 0 || mode == ReferenceMode.REFUSED) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return checkAfterCall(servedModel).thenCompose(_ -> {
+            remainingCheckCount.decrementAndGet();
+            return runRemainingChecks(servedModel);
+        });
     }
 
     /** Discards {@code response} if there is evidence that another server has answered the check. */
@@ -319,6 +352,7 @@ public final class ModelCheckingEmbedder extends ForwardingEmbedder {
 
     private EmbeddingException createMismatchFailure(String cause) {
         probationEndMillis = getNowMillis() + MISMATCH_PROBATION_MILLIS;
+        remainingCheckCount.set(CONSECUTIVE_CHECK_COUNT);
         return new EmbeddingException(EmbeddingException.Kind.MODEL_MISMATCH, cause);
     }
 

@@ -102,6 +102,42 @@ class ModelCheckingEmbedderTest {
         }
     }
 
+    /** The balancer has both models from the node's start, or gains the second one after 100 calls. */
+    @ParameterizedTest
+    @CsvSource({
+        "false,2,0,0",
+        "false,4,0,0",
+        "true,2,0,0",
+        "true,4,0,0",
+        "false,2,100,3",
+        "true,2,100,8",
+        "true,4,100,8"
+    })
+    void serverWithOneInputPerRequestStopsWhileItsLoadBalancerHasBothModels(
+            boolean roundRobin, int serverCount, int earlierCallCount, int maxWrongCount) {
+        server.settings = server.settings.with(EmbedderSettings.MAX_BATCH_INPUTS, "1");
+        recordModel();
+        ModelCheckingEmbedder embedder = server.startNode(ModelCheckingEmbedder::forDocuments);
+        IntStream.range(0, earlierCallCount).forEach(_ -> server.embedText(embedder, TEXT));
+        server.requests.clear();
+        RandomGenerator random = new SplittableRandom(1);
+        server.rotation =
+                () -> (roundRobin ? server.requests.size() % serverCount : random.nextInt(serverCount)) == 1 ? 1 : 0;
+        List<float[]> vectors = new ArrayList<>();
+
+        for (int index = 0; index < 200; index++) {
+            embedder.embedTexts(List.of(ByteString.copyFromUtf8(TEXT))).thenAccept(vectors::addAll);
+            server.simulation.runFor(Duration.ofMillis(300));
+        }
+
+        assertThat(vectors)
+                .filteredOn(vector -> InputLimit.computeDistance(vector, computeVector(TEXT)) > 1e-6)
+                .hasSizeLessThanOrEqualTo(maxWrongCount);
+        server.rotation = () -> 0;
+        server.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(server.findFailureKind(embedder, TEXT)).isNull();
+    }
+
     @Test
     @ExpectedToFail(value = "A separate check can reach another server", withExceptions = KnownFailure.class)
     void serverWithOneInputPerRequestReleasesNoVectorOfAnotherModel() {
