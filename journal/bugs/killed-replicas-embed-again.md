@@ -5,6 +5,7 @@
 - **Cause.** A store has no write-ahead log, so a vector is durable only after a flush: after about 30 s, or up to 5 minutes while a replica gets under 2 MiB and is never idle. One surviving replica suffices.
 - **Tried.** With `store.flush_interval = 2s`, three real nodes embedded none of the 2,000 again, and with the default all of them.
   It is no default, because each flush adds a file to every table of every replica, and so causes compactions. It would also only shorten the window.
-- **Not built.** A log of the embedder's results would close it. That is a new stored format, which erasure and damage must cover, for data that can be computed again.
-  Neither helps an upgrade from killed nodes of an earlier release. The changelog and the guarantees had promised too much, and are corrected.
-- **Test.** `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors`, expected to fail. `killOfEveryReplicaKeepsTheFlushedVectors` passes.
+- **Fixed in part.** `BurstFlusher` flushes a vector replica 2 s after a burst of 64 vectors or more has ended, at most every 30 s. Occasional edits cause no flush, and a replica under constant load has no pause.
+- **Not built.** A log of the embedder's results would close the window. That is a new stored format, which erasure and damage must cover, for data that can be computed again.
+- **No fix for earlier releases.** The tester's script kills nodes of `bf7e083`, which had these vectors only in memory. No later release can read what was never written. The changelog and the guarantees had promised too much, and are corrected.
+- **Tests.** `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` passes. `killOfEveryReplicaKeepsTheVectorsOfTheLastSecond` is expected to fail.

@@ -74,6 +74,9 @@ public interface ReplicaHandle {
     /** Evaluates {@link ReadOperation#reflectsVersion} of the waiting reads again. Call it on the loop. */
     void recheckWaitingReads();
 
+    /** Flushes in the background, unless the disk lacks the space. Call it on the loop. */
+    void startFlush();
+
     /** Runs {@code task} on the background pool. A {@link DiskException} from it goes to {@link #reportFailure}. */
     void runInBackground(Runnable task);
 

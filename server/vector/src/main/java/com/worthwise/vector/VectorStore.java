@@ -80,6 +80,7 @@ final class VectorStore implements Store, VectorSink {
     private final ReplicaIndexes indexes;
     private final DocumentVerifier verifier;
     private final VectorBackup backup;
+    private final BurstFlusher burstFlusher;
 
     /** The workspace of each sample among the vectors in the write batch that is being built. */
     private final List<ByteString> sampledWorkspaceKeys = new ArrayList<>();
@@ -101,6 +102,7 @@ final class VectorStore implements Store, VectorSink {
         pullServer = new PullServer(replica, embedding.model(), pendingSet, supplier, pullReadExecutor);
         indexes = new ReplicaIndexes(search, replica, openStores::findIndexes);
         verifier = new DocumentVerifier(embedding.model(), embedding.codec());
+        burstFlusher = new BurstFlusher(replica, embedding.node().environment().getClock());
     }
 
     void start() {
@@ -445,6 +447,7 @@ final class VectorStore implements Store, VectorSink {
         replica.getDatabase().write(mutations);
         finishCommit();
         replica.recheckWaitingReads();
+        burstFlusher.recordVectors(storedChunks.size());
         return storedChunks.size();
     }
 

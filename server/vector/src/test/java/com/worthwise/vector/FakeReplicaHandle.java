@@ -123,6 +123,11 @@ final class FakeReplicaHandle implements ReplicaHandle {
     }
 
     @Override
+    public void startFlush() {
+        runInBackground(database::flush);
+    }
+
+    @Override
     public void runInBackground(Runnable task) {
         backgroundExecutor.execute(task);
     }

@@ -92,17 +92,28 @@ class OwnershipTest {
     }
 
     @Test
+    void killOfEveryReplicaKeepsTheLatestVectors() {
+        killEveryReplicaAfterImport(5000);
+
+        assertEachChunkWasEmbeddedOnce();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "A vector is durable only after its replica's next flush",
             withExceptions = KnownFailure.class)
-    void killOfEveryReplicaKeepsTheLatestVectors() {
-        cluster.importDocuments("w", 100, 1);
-        cluster.assertConverged();
-        cluster.runFor(5000);
-        restartBothReplicas();
-        cluster.assertConverged();
+    void killOfEveryReplicaKeepsTheVectorsOfTheLastSecond() {
+        killEveryReplicaAfterImport(0);
 
         KnownFailure.runAssertion(this::assertEachChunkWasEmbeddedOnce);
+    }
+
+    private void killEveryReplicaAfterImport(long delayMillis) {
+        cluster.importDocuments("w", 100, 1);
+        cluster.assertConverged();
+        cluster.runFor(delayMillis);
+        restartBothReplicas();
+        cluster.assertConverged();
     }
 
     @Test

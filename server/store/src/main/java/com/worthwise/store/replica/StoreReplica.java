@@ -619,6 +619,11 @@ final class StoreReplica implements ReplicaHandle, FeedFollower.Listener {
     /** Like {@link #setErasureTime}, and starts a flush. */
     void saveErasureTime(long wallClockMillis) {
         setErasureTime(wallClockMillis);
+        startFlush();
+    }
+
+    @Override
+    public void startFlush() {
         if (hasSpaceForFlush()) {
             flushDatabase(context.environment().getFlushExecutor(), () -> {});
         }
