@@ -498,3 +498,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `SinkTaskTest.recreatedTopicIsReadFromItsStart` | `SinkSimulationTest.recreatedTopicFails*` replaces it | It required [the bug](bugs/sink-misses-recreated-topic.md). The new one also reads the topic from its start, once the offset is set. Second reader: pending |
 | `SinkSimulationTest.taskWithoutMemoryWaits*` | At the quota it requires restricted pages, no delay of another workspace and equal pages afterwards, instead of a failure | The task [no longer needs to fail](bugs/sink-memory-full-of-refused-puts.md). `taskWhoseMemoryIsFullOfPatches*` keeps the former assertion. Second reader: pending |
 | `SinkSimulationTest.expiryIsNoticed*`, `RetentionCheckTest` | The first is now two cases of `expiryOfUnreadRecords*`. The second reads the offset instead of its metadata | The same seeds and polls, and those cases also check the named offset. Second reader: pending |
+| `AnalysisTest`, three cases, and `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` | No longer expected to fail, with the same inputs and assertions, and further inputs | What remains of the long title and of the kill has a new test that is expected to fail. Second reader: pending |
+| `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. Second reader: pending |
+| `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. Second reader: pending |

@@ -29,10 +29,11 @@ cannot be prevented, and each costs everyone a restart. A page of many such chun
 batch with a hanging chunk waits for one timeout.
 
 **Attempts on the first crashes.** In `firstCrashesDelayAtMostTwoEdits`, the server is down for 3 s after each of 40 chunks. Until the second crash, the page looks like any that was in flight when an outage began.
-Both attempts pass that test, and were discarded, because they punish harmless pages.
+All attempts pass that test, and were discarded, because they punish harmless pages.
 
 | Rule | Crashes in the first 20 s | Late edits of 10 | Other tests that fail |
 |---|---|---|---|
 | The present one | 4 | 3 | |
 | The first failure counts as a crash, and divides its batch | 3 | 2 | 1: a harmless workspace waits longer after another node's crashes |
 | The same, and the page waits eight times the outage | 1 | 1 | 11 cases, most of which delay harmless pages after an ordinary outage |
+| A later attempt: the first failure counts as a crash, and nothing else changes | Not counted | At most 2 | 2: harmless pages wait after another node's crashes, and after repeated outages |

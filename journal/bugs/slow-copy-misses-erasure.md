@@ -54,6 +54,15 @@ The first fix had rejected the last one, because a slow repair would never end. 
 
 **Tests.** `NodeEraserTest.erasesALog*`, `erasesACopy*` and `rebuildFromTheLog*`, and `ErasureSimulationTest.logReplicaNearItsDeadline*` and `copyOfRowsThatSpans*`.
 
+**On real processes.** With a delay of 60 s, a throttled copy of rows ran past its first deadline, and pages were then deleted. The target's files were searched every second for 120 s. One run each:
+
+| Last sight of the deleted text, in s | Before | After |
+|---|---|---|
+| Text shard | 119, at the end | 30 |
+| Log partition | 120, at the end | 27 |
+
+`status` named the cause. Without the throttle both copies ended, and `verify` was clean.
+
 **Cost.** A copy must fit between a pass of its source and the deadline before that pass: about 16 h by default, and 0.4 of a delay of up to 2 h. A log move can take one more heartbeat.
 Both new fields and the row exist only from cluster version 5.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import com.worthwise.keyword.MemoryStorage.StoredRun;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.ChunkTerms;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.message.KeywordStatistics;
@@ -54,7 +55,9 @@ class TermRunTest {
                     .collect(Collectors.joining(" "))
                     .getBytes(UTF_8);
             terms = ByteBuffer.wrap(new KeywordDocument.Chunk(
-                            KeywordDocument.TITLE_HASH, KeywordDocument.analyzeTitle(new byte[0]), () -> text)
+                            KeywordDocument.TITLE_HASH,
+                            KeywordDocument.analyzeTitle(new byte[0], Analysis.EXTENDED),
+                            () -> text)
                     .analyzeTerms());
         }
 

@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.worthwise.index.VectorCodec;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.text.Chunker;
@@ -200,8 +201,9 @@ final class FormatDescriptions {
                         .getBytes(StandardCharsets.UTF_8);
                 yield new KeywordDocument.Chunk(
                                 KeywordDocument.TITLE_HASH,
-                                KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8)),
-                                () -> text)
+                                KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8), Analysis.BASIC),
+                                () -> text,
+                                Analysis.BASIC)
                         .analyzeTerms();
             }
             case "vector" -> {

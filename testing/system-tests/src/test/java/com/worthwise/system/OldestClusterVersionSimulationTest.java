@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import com.worthwise.consensus.message.Entry;
 import com.worthwise.log.message.LogCommand;
 import com.worthwise.log.rows.LogTables;
-import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.simulator.SimulatedNetwork;
 import com.worthwise.simulator.SimulatedObjectStore;
@@ -66,14 +65,7 @@ class OldestClusterVersionSimulationTest {
         Simulation simulation = new Simulation(1);
         simulation.getNetwork().setInterceptor((message, deliver) -> {
             recordMessage(message);
-            // The nodes appear to run the earlier release, so the new cluster does not raise its version.
-            deliver.accept(
-                    message.payload() instanceof HeartbeatRequest heartbeat
-                            ? heartbeat.toBuilder()
-                                    .setVersions(
-                                            heartbeat.getVersions().toBuilder().setNewestVersion(VERSION))
-                                    .build()
-                            : message.payload());
+            deliver.accept(SimulatedCluster.reportOldestVersion(message.payload()));
         });
         SimulatedCluster cluster = new SimulatedCluster(
                 simulation,

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Divides one word without delimiters where its case changes. Patterns with lookarounds were several times as slow on Base64. */
 final class CaseBoundaries {
@@ -12,6 +13,9 @@ final class CaseBoundaries {
 
     /** A word with more camel-case parts is usually encoded data. */
     private static final int MAX_PAIRED_PART_COUNT = 6;
+
+    /** The same for all parts, including acronyms and single letters. */
+    private static final int MAX_RUN_PART_COUNT = 7;
 
     private static final int MAX_MARK_COUNT = 2;
     private static final int MAX_DIGIT_COUNT = 3;
@@ -52,8 +56,18 @@ final class CaseBoundaries {
         }
     }
 
-    /** Omits the whole word and its camel-case parts, which {@link #emitParts} emits. */
-    private void emitPairs(IntList camelCaseOffsets, Consumer<String> consumer) {
+    /** Emits each run of adjacent parts with their number, from single parts to the whole word, unless there are too many. */
+    void emitRuns(ObjIntConsumer<String> consumer) {
+        IntList offsets = listPartOffsets();
+        for (int first = 0; offsets.size() <= MAX_RUN_PART_COUNT + 1 && first < offsets.size(); first++) {
+            for (int end = first + 1; end < offsets.size(); end++) {
+                consumer.accept(getText(offsets.getInt(first), offsets.getInt(end)), end - first);
+            }
+        }
+    }
+
+    /** Returns the start of each part, and the length of the word. */
+    private IntList listPartOffsets() {
         IntList offsets = IntArrayList.of(0);
         for (int index = 1; index < length; index++) {
             if (isCamelCaseBoundary(index) || isAcronymBoundary(index) || isSingleLetterPrefix(index)) {
@@ -61,6 +75,12 @@ final class CaseBoundaries {
             }
         }
         offsets.add(length);
+        return offsets;
+    }
+
+    /** Omits the whole word and its camel-case parts, which {@link #emitParts} emits. */
+    private void emitPairs(IntList camelCaseOffsets, Consumer<String> consumer) {
+        IntList offsets = listPartOffsets();
         for (int index = 2; offsets.size() > 3 && index < offsets.size(); index++) {
             int start = offsets.getInt(index - 2);
             int part = camelCaseOffsets.indexOf(start);

@@ -7,11 +7,20 @@ import java.util.function.LongConsumer;
 public final class DocumentTerms {
     private DocumentTerms() {}
 
-    /** Visits the hash of every occurrence of a term in the UTF-8 {@code text}. */
-    public static void visitHashes(byte[] text, LongConsumer visitor) {
-        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> {
-            visitor.accept(hash);
-            return true;
+    /** Visits the hash of every occurrence of a term in the UTF-8 {@code text}. {@code derivedVisitor} gets those that add nothing to its length. */
+    public static void visitHashes(byte[] text, LongConsumer visitor, LongConsumer derivedVisitor) {
+        TextAnalyzer.visitHashes(text, Analysis.EXTENDED, new TextAnalyzer.HashVisitor() {
+            @Override
+            public boolean visitHash(long hash, byte[] bytes, int start, int end) {
+                visitor.accept(hash);
+                return true;
+            }
+
+            @Override
+            public boolean visitDerivedHash(long hash, byte[] bytes, int start, int end) {
+                derivedVisitor.accept(hash);
+                return true;
+            }
         });
     }
 

@@ -3,6 +3,7 @@ package com.worthwise.keyword.analysis;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -62,6 +63,13 @@ final class IdentifierFilter extends TokenFilter {
         pendingTerms.clear();
     }
 
+    static List<String> splitAtDelimiters(String identifier) {
+        return DELIMITERS
+                .splitAsStream(identifier)
+                .filter(word -> !word.isEmpty())
+                .toList();
+    }
+
     private boolean isSingleAsciiPart() {
         for (int index = 0; index < term.length(); index++) {
             char character = term.charAt(index);
@@ -80,10 +88,8 @@ final class IdentifierFilter extends TokenFilter {
             new CaseBoundaries(identifier).emitParts(emitsPairs, pendingTerms::add);
             return;
         }
-        for (String word : DELIMITERS.split(identifier, -1)) {
-            if (!word.isEmpty()) {
-                new CaseBoundaries(word).emitParts(emitsPairs, pendingTerms::add);
-            }
+        for (String word : splitAtDelimiters(identifier)) {
+            new CaseBoundaries(word).emitParts(emitsPairs, pendingTerms::add);
         }
         boolean twoNumbers = NUMBER_PAIR.matcher(identifier).matches()
                 && !GROUPED_NUMBER.matcher(identifier).find();

@@ -60,6 +60,7 @@ public final class QueryTerms {
         LongOpenHashSet termHashes = getHashes();
         return !TextAnalyzer.visitHashes(
                 text.toByteArray(),
+                Analysis.EXTENDED,
                 (hash, bytes, start, end) -> !termHashes.contains(hash) || !matchesWord(bytes, start, end));
     }
 
@@ -81,7 +82,12 @@ public final class QueryTerms {
     }
 
     private boolean matchesWord(byte[] text, int start, int end) {
-        for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end)) {
+        return containsAny(WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end))
+                || containsAny(DerivedTerms.listTerms(text, start, end));
+    }
+
+    private boolean containsAny(List<byte[]> wordTerms) {
+        for (byte[] term : wordTerms) {
             if (terms.contains(UnsafeByteOperations.unsafeWrap(term))) {
                 return true;
             }

@@ -49,8 +49,8 @@ final class TermCounter implements TextAnalyzer.HashVisitor {
     }
 
     /** Counts the terms of a chunk's {@code text}. It must precede {@link #addTerms}. */
-    void addText(byte[] text) {
-        TextAnalyzer.visitHashes(text, this);
+    void addText(byte[] text, Analysis analysis) {
+        TextAnalyzer.visitHashes(text, analysis, this);
         addPendingWords();
     }
 
@@ -61,6 +61,13 @@ final class TermCounter implements TextAnalyzer.HashVisitor {
             addPendingWords();
         }
         return true;
+    }
+
+    @Override
+    public boolean visitDerivedHash(long hash, byte[] text, int start, int end) {
+        // It does not count for the length.
+        length--;
+        return visitHash(hash, text, start, end);
     }
 
     @Override
@@ -87,9 +94,9 @@ final class TermCounter implements TextAnalyzer.HashVisitor {
     }
 
     /** Counts each occurrence of a term in {@code title} as {@code weight} occurrences, which do not add to the length. */
-    void addTitle(byte[] title, int weight) {
+    void addTitle(byte[] title, Analysis analysis, int weight) {
         LongArrayList hashes = new LongArrayList();
-        DocumentTerms.visitHashes(title, hashes::add);
+        TextAnalyzer.visitHashes(title, analysis, (hash, _, _, _) -> hashes.add(hash));
         for (int position = 0; position < hashes.size(); position++) {
             int index = findOrAddTerm(hashes.getLong(position));
             terms[index] += Math.min(weight, ChunkTerms.MAX_TITLE_FREQUENCY - ChunkTerms.getFrequency(terms[index]));

@@ -10,6 +10,7 @@ import java.util.List;
 /** Divides UTF-8 text into words at ASCII spaces and punctuation, and passes them to a {@link WordAnalyzer}. Thread-safe. */
 final class TextAnalyzer {
     private static final WordCache CACHE = new WordCache();
+    private static final WordCache DERIVED_CACHE = new WordCache(DerivedTerms::listTerms);
 
     private static final byte SEPARATOR = 0;
     private static final byte CONNECTOR = 1;
@@ -23,6 +24,11 @@ final class TextAnalyzer {
         /** The term is one of the word from {@code start} to {@code end} of {@code text}. Returns false to omit the remaining terms. */
         boolean visitHash(long hash, byte[] text, int start, int end);
 
+        /** The same for one of the {@link DerivedTerms}, which follow the other terms of their word. */
+        default boolean visitDerivedHash(long hash, byte[] text, int start, int end) {
+            return visitHash(hash, text, start, end);
+        }
+
         /** The same for the term of one of the {@link PlainWords} that needs the stemmer. */
         default boolean visitStemmedWord(long head, long tail, byte[] text, int start, int end) {
             return visitHash(PlainWords.STEMS.hashStem(head, tail), text, start, end);
@@ -32,7 +38,7 @@ final class TextAnalyzer {
     private TextAnalyzer() {}
 
     /** Visits the hash of every occurrence of a term in the text or title of a document. Returns false if {@code visitor} did. Encoded data has no terms. */
-    static boolean visitHashes(byte[] fullText, HashVisitor visitor) {
+    static boolean visitHashes(byte[] fullText, Analysis analysis, HashVisitor visitor) {
         byte[] text = removeEncodedData(fullText);
         LongArrayList wordHashes = new LongArrayList();
         for (int position = findWordStart(text, 0); position < text.length; position = findWordStart(text, position)) {
@@ -41,7 +47,8 @@ final class TextAnalyzer {
             int length = PlainWords.countPlainBytes(head, tail);
             int start = findLeadingPoint(text, position);
             int end = position + length;
-            if (start == position && endsWord(text, end)) {
+            boolean plain = start == position && endsWord(text, end);
+            if (plain) {
                 long wordHead = PlainWords.keepBytes(head, length);
                 long wordTail = PlainWords.keepBytes(tail, length - Long.BYTES);
                 if (!(PlainWords.mayChangeByStemming(length, text, end)
@@ -58,8 +65,27 @@ final class TextAnalyzer {
                     }
                 }
             }
+            if ((!plain || DerivedTerms.isDigit(text[end - 1]))
+                    && analysis == Analysis.EXTENDED
+                    && !visitDerivedHashes(text, start, end, wordHashes, visitor)) {
+                return false;
+            }
             // The byte after a word starts no other.
             position = end + 1;
+        }
+        return true;
+    }
+
+    private static boolean visitDerivedHashes(
+            byte[] text, int start, int end, LongArrayList hashes, HashVisitor visitor) {
+        if (!DerivedTerms.mayHaveTerms(text, start, end)) {
+            return true;
+        }
+        DERIVED_CACHE.listHashes(text, start, end, hashes);
+        for (int index = 0; index < hashes.size(); index++) {
+            if (!visitor.visitDerivedHash(hashes.getLong(index), text, start, end)) {
+                return false;
+            }
         }
         return true;
     }

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 
 /**
  * Maps words that are not {@link PlainWords} to the hashes of their terms, because {@link WordAnalyzer} costs many times as much as a
@@ -31,6 +32,19 @@ final class WordCache {
     private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final long[] entries = new long[ENTRY_COUNT * LONGS_PER_ENTRY];
+    private final TermSource source;
+
+    interface TermSource {
+        List<byte[]> listTerms(byte[] text, int start, int end);
+    }
+
+    WordCache() {
+        this(WordAnalyzer.FOR_DOCUMENTS::listTerms);
+    }
+
+    WordCache(TermSource source) {
+        this.source = source;
+    }
 
     /** Replaces the content of {@code hashes} by the term hashes of the word from {@code start} to {@code end} of {@code text}. A word has no zero byte. */
     void listHashes(byte[] text, int start, int end, LongArrayList hashes) {
@@ -41,7 +55,7 @@ final class WordCache {
             return;
         }
         hashes.clear();
-        for (byte[] term : WordAnalyzer.FOR_DOCUMENTS.listTerms(text, start, end)) {
+        for (byte[] term : source.listTerms(text, start, end)) {
             hashes.add(ChunkTerms.hashTerm(term));
         }
         if (fits && hashes.size() <= MAX_TERM_COUNT) {

@@ -1,7 +1,7 @@
 /**
  * Turns the text of chunks, titles and queries into term hashes. {@link KeywordDocument} and {@link QueryTerms} are the
- * entry points. A change of the analysis needs a new version of {@code StoredFormat.KEYWORD_POSTINGS}, which rebuilds
- * the postings.
+ * entry points. A change of existing terms needs a new version of {@code StoredFormat.KEYWORD_POSTINGS}, which rebuilds
+ * the postings. One that only adds terms can be a further {@link Analysis}, which a replica applies while it serves.
  *
  * <p>{@link TextAnalyzer} divides text into words at ASCII spaces and punctuation, except {@code - _ . + #}, the
  * apostrophe and the backtick. {@link WordAnalyzer} then gives the terms of each word, with Lucene's tokenizer and
@@ -22,10 +22,11 @@
  *       other language is stemmed.
  *   <li>An identifier gives itself and its parts: {@code getUserName} gives {@code getusernam}, {@code get},
  *       {@code user} and {@code name}. {@code IOException}, {@code s3Bucket} and {@code revenue¹} have two parts each.
- *       Digits belong to the part before them, so {@code oauth} does not find {@code OAuth2Client}.
+ *       Digits belong to the part before them.
  *   <li>In documents, a word of up to six camel-case parts also gives each pair of adjacent parts that only a change of
- *       case divides. {@code GitHubClient} also gives {@code github} and {@code hubclient}. A query that joins three
- *       parts in one case matches only a whole word.
+ *       case divides. {@code GitHubClient} also gives {@code github} and {@code hubclient}.
+ *   <li>With {@link Analysis#EXTENDED}, a document also has the {@link DerivedTerms}, which do not count for its length. So
+ *       {@code oauth} finds {@code OAuth2Client}, and {@code getusername} finds {@code getUserNameById}.
  *   <li>The whole term keeps a point between digits, and any delimiter between just two numbers, so {@code 1.5} and
  *       {@code 1-5} do not match {@code 15}.
  *   <li>Chinese, Japanese and Korean text gives pairs of characters, and in documents also single ones: {@code 東京都}
@@ -35,8 +36,9 @@
  *       {@code it} and {@code it^}.
  * </ul>
  *
- * <p>A chunk has the terms of its text, and twice those of its title, which do not count for its length. Beyond 256
- * bytes, a title counts for the first chunk only. A plain ASCII word whose ending the stemmer never changes is hashed
+ * <p>A chunk has the terms of its text, and twice those of its title, which do not count for its length. If the title's
+ * copies exceed 4 MiB, or with {@link Analysis#BASIC}, its bytes beyond 256 count for the first chunk only.
+ * A plain ASCII word whose ending the stemmer never changes is hashed
  * directly ({@link PlainWords}), and {@link StemCache} and {@link WordCache} map the other words to their hashes.
  */
 @NullMarked

@@ -12,6 +12,7 @@ import com.worthwise.protocol.text.DocumentText;
 import com.worthwise.protocol.text.PageText;
 import com.worthwise.simulator.KnownFailure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -148,34 +149,66 @@ class AnalysisTest {
         assertThat(matchesText(query, text)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "Digits belong to the part before them", withExceptions = KnownFailure.class)
-    void matchesAPartOfAnIdentifierWithoutItsDigits() {
-        KnownFailure.runAssertion(
-                () -> assertThat(matchesText("oauth", "OAuth2Client")).isTrue());
+    @ParameterizedTest
+    @CsvSource({
+        "oauth,OAuth2Client",
+        "github,GitHub2Client",
+        "oauth,oauth2",
+        "SHA,sha256_sum",
+        "utf,toUTF8",
+        "версия,Версия2"
+    })
+    void matchesAPartOfAnIdentifierWithoutItsDigits(String query, String text) {
+        assertThat(matchesText(query, text)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "getusername,getUserNameById",
+        "USERNAMEBYID,x.getUserNameById",
+        "xmlhttprequest,newXMLHttpRequest",
+        "датаначалагода,ДатаНачалаГодаОтчета"
+    })
+    void matchesThreePartsOfAnIdentifier(String query, String text) {
+        assertThat(matchesText(query, text)).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "Only pairs of parts have terms", withExceptions = KnownFailure.class)
-    void matchesThreePartsOfAnIdentifier() {
-        KnownFailure.runAssertion(
-                () -> assertThat(matchesText("getusername", "getUserNameById")).isTrue());
+    void derivedTermsChangeNeitherOtherTermsNorTheLength() {
+        KeywordDocument document = createDocument("OAuth2 notes", "Use getUserNameById with sha256 or SHA.");
+        ByteBuffer basic =
+                ByteBuffer.wrap(document.listChunks(Analysis.BASIC).getFirst().analyzeTerms());
+        ByteBuffer extended = ByteBuffer.wrap(
+                document.listChunks(Analysis.EXTENDED).getFirst().analyzeTerms());
+
+        assertThat(ChunkTerms.getLength(extended)).isEqualTo(ChunkTerms.getLength(basic));
+        assertThat(listHashes(extended))
+                .containsAll(listHashes(basic))
+                .hasSizeGreaterThan(listHashes(basic).size());
+        assertThat(document.dependsOnAnalysis()).isTrue();
+        assertThat(createDocument("Notes", "getUserName in v2, HTTP or 3f2a").dependsOnAnalysis())
+                .isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Beyond 256 bytes, a title counts for the first chunk only",
-            withExceptions = KnownFailure.class)
     void endOfALongTitleCountsForEveryChunk() {
-        byte[] text = ("one ".repeat(200) + "\n\n" + "two ".repeat(200)).getBytes(UTF_8);
-        List<KeywordDocument.Chunk> chunks = new KeywordDocument(
-                        Keys.createDocumentKey(Keys.createWorkspaceKey("workspace"), "page"),
-                        1,
-                        MetadataRow.newBuilder()
-                                .setHeader(DocumentHeader.newBuilder().setTitle("word ".repeat(60) + "end"))
-                                .build(),
-                        new DocumentText(Chunker.splitText(text), new PageText(PageText.compressText(text)), null))
-                .listChunks();
+        List<KeywordDocument.Chunk> chunks = createDocument(
+                        "word ".repeat(60) + "end", "one ".repeat(200) + "\n\n" + "two ".repeat(200))
+                .listChunks(Analysis.EXTENDED);
+
+        assertThat(chunks).hasSize(2);
+        assertThat(chunks.getLast().titleTerms()).isEqualTo(chunks.getFirst().titleTerms());
+    }
+
+    @Test
+    @ExpectedToFail(value = "A title is repeated for at most 4 MiB", withExceptions = KnownFailure.class)
+    void endOfTheLongestTitleCountsForEveryChunkOfAHugePage() {
+        String text = IntStream.range(0, 1100)
+                .mapToObj(index -> (1000 + index + " ").repeat(150))
+                .collect(Collectors.joining("\n\n"));
+        List<KeywordDocument.Chunk> chunks =
+                createDocument("word ".repeat(818) + "end", text).listChunks(Analysis.EXTENDED);
+
         KnownFailure.runAssertion(() -> assertThat(chunks.getLast().titleTerms())
                 .isEqualTo(chunks.getFirst().titleTerms()));
     }
@@ -382,6 +415,23 @@ class AnalysisTest {
                         .isEqualTo(analyzer.runFilters(word).toArray());
             }
         }
+    }
+
+    private static KeywordDocument createDocument(String title, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return new KeywordDocument(
+                Keys.createDocumentKey(Keys.createWorkspaceKey("workspace"), "page"),
+                1,
+                MetadataRow.newBuilder()
+                        .setHeader(DocumentHeader.newBuilder().setTitle(title))
+                        .build(),
+                new DocumentText(Chunker.splitText(bytes), new PageText(PageText.compressText(bytes)), null));
+    }
+
+    private static List<Long> listHashes(ByteBuffer terms) {
+        return IntStream.range(0, ChunkTerms.getTermCount(terms))
+                .mapToObj(index -> ChunkTerms.getHash(ChunkTerms.getTerm(terms, index)))
+                .toList();
     }
 
     private static long[] computeHashes(byte[] word) {

@@ -3,6 +3,7 @@ package com.worthwise.keyword.analysis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.simulator.KnownFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryTermsTest {
     @ParameterizedTest
@@ -62,11 +64,27 @@ class QueryTermsTest {
     @ParameterizedTest
     @CsvSource({"512,false", "513,true", "1000,true"})
     void limitsTermCount(int wordCount, boolean expectedTruncated) {
-        String query =
-                IntStream.range(0, wordCount).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
-        QueryTerms terms = QueryTerms.analyzeQuery(ByteString.copyFromUtf8(query + " w0"));
+        QueryTerms terms = QueryTerms.analyzeQuery(ByteString.copyFromUtf8(createLongQuery(wordCount) + " w0"));
         assertThat(terms.getTerms()).hasSize(QueryTerms.MAX_TERM_COUNT);
         assertThat(terms.isTruncated()).isEqualTo(expectedTruncated);
+    }
+
+    @Test
+    void matchesTheLastTermWithinTheLimit() {
+        assertThat(matchesText(createLongQuery(600), "w511")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A query keeps its first 512 terms, and its response is partial",
+            withExceptions = KnownFailure.class)
+    void matchesTheLastTermOfALongQuery() {
+        KnownFailure.runAssertion(
+                () -> assertThat(matchesText(createLongQuery(600), "w599")).isTrue());
+    }
+
+    private static String createLongQuery(int wordCount) {
+        return IntStream.range(0, wordCount).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
     }
 
     @Test
@@ -168,7 +186,7 @@ class QueryTermsTest {
 
     private static List<Long> listCachedHashes(byte[] text) {
         List<Long> hashes = new ArrayList<>();
-        TextAnalyzer.visitHashes(text, (hash, _, _, _) -> hashes.add(hash));
+        TextAnalyzer.visitHashes(text, Analysis.BASIC, (hash, _, _, _) -> hashes.add(hash));
         return hashes;
     }
 

@@ -7,6 +7,7 @@ import com.worthwise.extent.Segment;
 import com.worthwise.extent.WorkspaceLayers;
 import com.worthwise.keyword.SearchBuffers;
 import com.worthwise.keyword.TermRun;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
@@ -36,6 +37,8 @@ public final class PostingsDatabase extends LayeredDatabase {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PostingsDatabase.class);
 
+    private static final int EXTENDED_ANALYSIS_CLUSTER_VERSION = 5;
+
     /** Holds the Lucene index of an earlier release. */
     private static final String OBSOLETE_DIRECTORY = "/keyword";
 
@@ -46,6 +49,7 @@ public final class PostingsDatabase extends LayeredDatabase {
     private final PostingsContext context;
     private final String path;
     private volatile PostingsCoverage coverage;
+    private volatile PostingsCoverage extendedCoverage;
 
     private PostingsDatabase(
             PostingsContext context, RowFormat format, String path, List<Table> tables, boolean damaged) {
@@ -59,6 +63,7 @@ public final class PostingsDatabase extends LayeredDatabase {
         this.context = context;
         this.path = path;
         coverage = Objects.requireNonNull(PostingsCoverage.readCoverage(rows));
+        extendedCoverage = PostingsCoverage.readExtendedCoverage(rows);
     }
 
     /** Opens or creates the database at {@code path}. The first of {@code tables} has a row for each document. */
@@ -89,6 +94,9 @@ public final class PostingsDatabase extends LayeredDatabase {
             batch.deleteRange(PostingsCoverage.TABLE, new byte[0], new byte[0]);
         }
         (hasDocuments ? PostingsCoverage.EMPTY : PostingsCoverage.COMPLETE).putRow(batch);
+        if (allowsExtendedAnalysis(context)) {
+            PostingsCoverage.COMPLETE.putExtendedRow(batch);
+        }
         rows.write(batch);
         if (damaged) {
             LOGGER.error("rebuilding damaged keyword postings: path={}", path);
@@ -106,6 +114,25 @@ public final class PostingsDatabase extends LayeredDatabase {
     /** Read it before a search, which then sees at least those postings. */
     public PostingsCoverage getCoverage() {
         return coverage;
+    }
+
+    /** Returns the documents whose postings, if they have any, follow {@link Analysis#EXTENDED}. */
+    public PostingsCoverage getExtendedCoverage() {
+        return extendedCoverage;
+    }
+
+    /** Returns the analysis that the postings of a document have, and that its changes must use. */
+    public Analysis selectAnalysis(ByteString documentKey) {
+        return extendedCoverage.selectAnalysis(documentKey);
+    }
+
+    /** An earlier release would subtract other terms at the change of a title, and find the postings wrong in a verification. */
+    public boolean allowsExtendedAnalysis() {
+        return allowsExtendedAnalysis(context);
+    }
+
+    private static boolean allowsExtendedAnalysis(PostingsContext context) {
+        return context.disk.getClusterVersion().isActive(EXTENDED_ANALYSIS_CLUSTER_VERSION);
     }
 
     /** Returns the response to {@code request}, without its freshness. {@code deadline} is asked between steps. */
@@ -205,7 +232,11 @@ public final class PostingsDatabase extends LayeredDatabase {
         super.write(batch);
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
             if (mutation instanceof WriteBatch.Put put && put.table().equals(PostingsCoverage.TABLE)) {
-                coverage = PostingsCoverage.parseRow(put.value());
+                if (PostingsCoverage.isExtendedKey(put.key())) {
+                    extendedCoverage = PostingsCoverage.parseRow(put.value());
+                } else {
+                    coverage = PostingsCoverage.parseRow(put.value());
+                }
             }
         }
         // One document can exceed the budget of all buffers, and many replicas must not each keep such a buffer.

@@ -23,6 +23,7 @@ public final class PostingsSnapshot implements Database.Snapshot {
     private final Database.Snapshot rows;
     private final LayerSet.View layers;
     private final PostingsCoverage coverage;
+    private @Nullable PostingsCoverage extendedCoverage;
     private @Nullable MergingCursor entries;
     private ByteString changedWorkspaceKey = ByteString.EMPTY;
     private TitleChanges workspaceTitleChanges = new TitleChanges();
@@ -42,8 +43,9 @@ public final class PostingsSnapshot implements Database.Snapshot {
         if (!coverage.coversDocument(document.key())) {
             return true;
         }
+        extendedCoverage = extendedCoverage == null ? PostingsCoverage.readExtendedCoverage(rows) : extendedCoverage;
         Map<ChunkHash, Long> expectedDigests = new HashMap<>();
-        for (KeywordDocument.Chunk chunk : document.listChunks()) {
+        for (KeywordDocument.Chunk chunk : document.listChunks(extendedCoverage.selectAnalysis(document.key()))) {
             expectedDigests.put(chunk.itemHash(), ChunkTerms.computeDigest(ByteBuffer.wrap(chunk.analyzeTerms())));
         }
         entries = entries == null ? layers.openCursor() : entries;

@@ -31,5 +31,8 @@
  * <p>The journal and the segments are as durable as the rows, and a copy as files includes them. A damaged or missing
  * file makes the replica reopen and delete its postings. A scrub checks every checksum. A verification compares each
  * document's header, and a digest of each chunk's terms, with the log. An erasure merges all segments into one.
+ *
+ * <p>Once cluster version 5 is active, a pass in key order replaces the postings of each document whose terms the extended
+ * analysis changes. A second {@link PostingsCoverage} tells edits and verifications which analysis a document has.
  */
 package com.worthwise.store.postings;

@@ -2,6 +2,7 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.keyword.analysis.TitleChange;
 import com.worthwise.protocol.Keys;
@@ -68,7 +69,17 @@ final class DocumentIndexer {
 
     /** Indexes a document that has no postings, or whose postings it replaces entirely. Thread-safe. */
     void indexDocument(KeywordDocument document, WriteBatch mutations) {
-        indexedChunks.increment(PostingsChanges.putDocument(mutations, document, document.listChunks(), _ -> false, 0));
+        indexedChunks.increment(PostingsChanges.putDocument(
+                mutations, document, document.listChunks(database.selectAnalysis(document.key())), _ -> false, 0));
+    }
+
+    /** Replaces the postings of {@code document} by those of {@link Analysis#EXTENDED}, if they can differ. Thread-safe. */
+    void extendDocument(KeywordDocument document, WriteBatch mutations) {
+        if (document.dependsOnAnalysis()) {
+            List<KeywordDocument.Chunk> chunks = document.listChunks(Analysis.EXTENDED);
+            indexedChunks.increment(
+                    PostingsChanges.putDocument(mutations, document, chunks, _ -> false, chunks.size()));
+        }
     }
 
     /** Indexes the whole documents, in key order, that a copy has put into {@code mutations}. */
@@ -139,14 +150,18 @@ final class DocumentIndexer {
         ChunkList chunkList = text.getChunks();
         KeywordDocument document =
                 new KeywordDocument(next.getKey(), next.getVersion(), TextLayout.selectMetadata(next), text);
-        List<KeywordDocument.Chunk> chunks = document.listChunks();
+        Analysis analysis = database.selectAnalysis(document.key());
+        List<KeywordDocument.Chunk> chunks = document.listChunks(analysis);
         String previousTitle = findPreviousTitle(change);
         boolean keepsTitle = next.getHeader().getTitle().equals(previousTitle);
         TitleChange titleChange = keepsTitle || previousTitle == null
                 ? null
                 : tryChangeTitle(document, previousTitle, allowedTitleChanges);
         Set<ChunkHash> indexedHashes =
-                keepsTitle || titleChange != null ? findIndexedHashes(change, chunkList, chunks) : Set.of();
+                (keepsTitle && document.repeatsSameTitle(change.getPreviousChunkCount(), analysis))
+                                || titleChange != null
+                        ? findIndexedHashes(change, chunkList, chunks)
+                        : Set.of();
         int keptCount = 0;
 
         for (int index = 0; index < chunkList.getChunkCount(); index++) {
@@ -175,7 +190,7 @@ final class DocumentIndexer {
         // The chunks of a document with the hash 0 could precede its title changes in a merge.
         return remainingCount < 0 || Keys.getDocumentHash(document.key()) == 0
                 ? null
-                : document.compareTitle(previousTitle);
+                : document.compareTitle(previousTitle, database.selectAnalysis(document.key()));
     }
 
     /** Returns hashes whose postings stay valid. It reads nothing, so it can omit some if the feed does not describe the previous document. */

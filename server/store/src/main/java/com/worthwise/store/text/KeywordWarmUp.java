@@ -1,6 +1,7 @@
 package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.keyword.analysis.QueryTerms;
 import com.worthwise.protocol.Keys;
@@ -79,7 +80,7 @@ record KeywordWarmUp(ReplicaHandle replica, KeywordContext context, PostingsData
     }
 
     private static SearchKeywordsRequest createRequest(KeywordDocument document) {
-        List<KeywordDocument.Chunk> chunks = document.listChunks();
+        List<KeywordDocument.Chunk> chunks = document.listChunks(Analysis.EXTENDED);
         byte[] text =
                 chunks.isEmpty() ? new byte[0] : chunks.getFirst().textReader().get();
         // Decoding replaces a character that the limit cuts.

@@ -2,6 +2,7 @@ package com.worthwise.store.text;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.protocol.Keys;
 import com.worthwise.runtime.disk.Database;
 import com.worthwise.runtime.disk.DatabaseReader;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives postings to the documents that lack them, after an upgrade or damage, in key order and one step at a time. A step reads and analyzes
  * in the background, and commits on the replica's loop together with the new {@link PostingsCoverage}, so a crash repeats little.
+ *
+ * <p>From cluster version 5, a second pass of the same steps extends the analysis of older postings, which serve meanwhile.
  */
 final class PostingsBackfill {
     private static final Logger LOGGER = LoggerFactory.getLogger(PostingsBackfill.class);
@@ -33,6 +36,7 @@ final class PostingsBackfill {
     private static final int STEP_COST = 2048;
 
     private static final Duration SPACE_DELAY = Duration.ofSeconds(10);
+    private static final Duration FINALIZATION_DELAY = Duration.ofSeconds(10);
     private static final Duration METADATA_DELAY = Duration.ofMillis(500);
 
     private final ReplicaHandle replica;
@@ -47,6 +51,9 @@ final class PostingsBackfill {
 
     private boolean stepRunning;
     private boolean active;
+
+    /** True in the second pass. It changes only between steps. */
+    private boolean extending;
 
     /** The postings of the documents up to {@code coverage}, by document key. Those of {@code oversizedKeys} exceed a part, and are left to the loop. */
     private record Step(
@@ -70,11 +77,38 @@ final class PostingsBackfill {
             active = true;
             context.backfillingReplicas.incrementAndGet();
             replica.getLoop().execute(this::startStep);
+        } else {
+            startExtension();
+        }
+    }
+
+    private void startExtension() {
+        if (database.getExtendedCoverage().backfillKey() == null) {
+            return;
+        }
+        if (database.allowsExtendedAnalysis()) {
+            LOGGER.info("extending the analysis of the keyword postings: replicaId={}", replica.getReplicaId());
+            extending = true;
+            replica.getLoop().execute(this::startStep);
+        } else {
+            replica.getLoop().schedule(FINALIZATION_DELAY, this::startExtension);
+        }
+    }
+
+    private PostingsCoverage getPassCoverage() {
+        return extending ? database.getExtendedCoverage() : database.getCoverage();
+    }
+
+    private void indexDocument(KeywordDocument document, WriteBatch mutations) {
+        if (extending) {
+            indexer.extendDocument(document, mutations);
+        } else {
+            indexer.indexDocument(document, mutations);
         }
     }
 
     void recordChange(ByteString documentKey) {
-        if (stepRunning) {
+        if (stepRunning && !getPassCoverage().coversDocument(documentKey)) {
             changedKeys.add(ByteString.copyFrom(documentKey.asReadOnlyByteBuffer()));
         }
     }
@@ -93,10 +127,13 @@ final class PostingsBackfill {
     }
 
     private void startStep() {
-        ByteString startKey = database.getCoverage().backfillKey();
-        if (startKey == null) {
+        ByteString startKey = getPassCoverage().backfillKey();
+        if (startKey == null && extending) {
+            LOGGER.info("extended the analysis of the keyword postings: replicaId={}", replica.getReplicaId());
+        } else if (startKey == null) {
             LOGGER.info("built the keyword postings: replicaId={}", replica.getReplicaId());
             close();
+            startExtension();
         } else if (context.environment.getDisk().getSpace().isNearlyFull()) {
             LOGGER.warn(
                     "building the keyword postings waits for free disk space: replicaId={}", replica.getReplicaId());
@@ -119,7 +156,7 @@ final class PostingsBackfill {
                         snapshot.openCursor(TextStore.DOCUMENTS, startKey.toByteArray(), new byte[0])) {
             DocumentReader reader = new DocumentReader(
                     snapshot,
-                    document -> indexer.indexDocument(
+                    document -> indexDocument(
                             document, postingsByKey.computeIfAbsent(document.key(), _ -> new WriteBatch())));
             ByteString previousBoundary = ByteString.EMPTY;
             for (long cost = 0, stepBytes = 0; cursor.advance(); ) {
@@ -133,7 +170,7 @@ final class PostingsBackfill {
                     return new Step(
                             postingsByKey, oversizedKeys, new PostingsCoverage(boundary), !TextLayout.hasMetadata(row));
                 }
-                long documentBytes = PostingsSize.estimateStoredDocument(key, row);
+                long documentBytes = PostingsSize.estimateStoredDocument(key, UnsafeByteOperations.unsafeWrap(row));
                 if (documentBytes > maxPartBytes) {
                     oversizedKeys.add(key);
                 } else {
@@ -163,7 +200,7 @@ final class PostingsBackfill {
                 continue;
             }
             ByteString boundary = Keys.removeDocumentId(key);
-            long documentBytes = PostingsSize.estimateStoredDocument(key, row);
+            long documentBytes = PostingsSize.estimateStoredDocument(key, UnsafeByteOperations.unsafeWrap(row));
             if (partBytes > 0
                     && partBytes + documentBytes > budget.getMaxPartBytes()
                     && !boundary.equals(previousBoundary)) {
@@ -197,10 +234,14 @@ final class PostingsBackfill {
                 postings.getMutations().forEach(batch::addMutation);
             }
         });
-        DocumentReader reader = new DocumentReader(database, document -> indexer.indexDocument(document, batch));
+        DocumentReader reader = new DocumentReader(database, document -> indexDocument(document, batch));
         rowsByKey.forEach((key, row) -> reader.addDocument(key.toByteArray(), row));
         reader.readBatch();
-        coverage.putRow(batch);
+        if (extending) {
+            coverage.putExtendedRow(batch);
+        } else {
+            coverage.putRow(batch);
+        }
         database.write(batch);
     }
 }

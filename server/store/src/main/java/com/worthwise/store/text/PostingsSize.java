@@ -15,6 +15,8 @@ final class PostingsSize {
     /** The chunk's hash, its array, and its mutation. */
     private static final int ITEM_BYTES = 128;
 
+    private static final int MAX_TITLE_BYTES = 4 << 10;
+
     private PostingsSize() {}
 
     static long estimateChange(Change change) {
@@ -25,15 +27,16 @@ final class PostingsSize {
         return estimateBytes(change.getKey(), chunks.getChunkCount(), chunks.getEndByte(), titleBytes);
     }
 
-    /** It reads only the prefix of {@code documentRow}. */
-    static long estimateStoredDocument(ByteString key, byte[] documentRow) {
-        int chunkCount = DocumentRows.getChunkCount(documentRow);
-        return estimateBytes(key, chunkCount, (long) Chunker.MAX_SIZE * chunkCount, Integer.MAX_VALUE);
+    static long estimateStoredDocument(ByteString key, ByteString documentRow) {
+        int chunkCount = DocumentRows.getChunkCount(
+                documentRow.substring(0, DocumentRows.PREFIX_BYTES).toByteArray());
+        // The row has the title.
+        int titleBytes = Math.min(MAX_TITLE_BYTES, documentRow.size()) + key.size();
+        return estimateBytes(key, chunkCount, (long) Chunker.MAX_SIZE * chunkCount, titleBytes);
     }
 
     private static long estimateBytes(ByteString key, long chunkCount, long textBytes, int titleBytes) {
-        long repeatedBytes = Math.min(titleBytes, KeywordDocument.MAX_REPEATED_TITLE_BYTES);
-        return TERM_BYTES_PER_TEXT_BYTE * (textBytes + chunkCount * repeatedBytes)
+        return TERM_BYTES_PER_TEXT_BYTE * (textBytes + KeywordDocument.estimateTotalTitleBytes(titleBytes, chunkCount))
                 + chunkCount * (ITEM_BYTES + key.size());
     }
 }

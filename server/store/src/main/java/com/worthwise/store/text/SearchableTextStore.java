@@ -59,9 +59,8 @@ final class SearchableTextStore implements Store {
         for (ChangeBatch.DocumentChange change : batch.changes()) {
             if (database.getCoverage().coversDocument(change.change().getKey())) {
                 coveredChanges.add(change);
-            } else {
-                backfill.recordChange(change.change().getKey());
             }
+            backfill.recordChange(change.change().getKey());
         }
         indexer.indexChanges(coveredChanges, mutations);
         return () -> {};

@@ -21,7 +21,6 @@ import com.worthwise.runtime.format.RowFormat;
 import com.worthwise.runtime.format.RowMigration;
 import com.worthwise.runtime.format.StoredFormat;
 import com.worthwise.runtime.rpc.Transport;
-import com.worthwise.store.DocumentRows;
 import com.worthwise.store.ReadAdmission;
 import com.worthwise.store.ReadOperation;
 import com.worthwise.store.ReplicaHandle;
@@ -87,8 +86,7 @@ public final class TextStoreFactory implements StoreFactory {
 
     @Override
     public long estimateDerivedBytes(ByteString key, ByteString documentRow) {
-        return PostingsSize.estimateStoredDocument(
-                key, documentRow.substring(0, DocumentRows.PREFIX_BYTES).toByteArray());
+        return PostingsSize.estimateStoredDocument(key, documentRow);
     }
 
     @Override

@@ -691,10 +691,10 @@ class PostingsDatabaseTest {
                         || old.title.equals(title)
                         || database.countAllowedTitleChanges(Keys.getWorkspaceKey(key)) <= 0
                 ? null
-                : document.compareTitle(old.title);
+                : document.compareTitle(old.title, database.selectAnalysis(key));
         List<ByteString> indexedHashes = old == null || (!old.title.equals(title) && change == null)
                 ? List.of()
-                : old.toDocument(key).listChunks().stream()
+                : old.toDocument(key).listChunks(database.selectAnalysis(key)).stream()
                         .map(KeywordDocument.Chunk::hash)
                         .toList();
         WriteBatch batch = new WriteBatch();
@@ -702,8 +702,14 @@ class PostingsDatabaseTest {
         Predicate<KeywordDocument.Chunk> isIndexed = chunk -> indexedHashes.contains(chunk.hash())
                 && (change == null || !chunk.hash().isEmpty());
         analyzedChunkCount += change == null
-                ? PostingsChanges.putDocument(batch, document, document.listChunks(), isIndexed, old == null ? 0 : 1)
-                : database.putRetitledDocument(batch, document, document.listChunks(), isIndexed, 1, change);
+                ? PostingsChanges.putDocument(
+                        batch,
+                        document,
+                        document.listChunks(database.selectAnalysis(key)),
+                        isIndexed,
+                        old == null ? 0 : 1)
+                : database.putRetitledDocument(
+                        batch, document, document.listChunks(database.selectAnalysis(key)), isIndexed, 1, change);
         database.write(batch);
     }
 
@@ -758,7 +764,7 @@ class PostingsDatabaseTest {
         List<Candidate> chunks = new ArrayList<>();
         pagesByKey.forEach((key, page) -> {
             for (KeywordDocument.Chunk chunk : key.startsWith(request.getWorkspaceKey())
-                    ? page.toDocument(key).listChunks()
+                    ? page.toDocument(key).listChunks(database.selectAnalysis(key))
                     : List.<KeywordDocument.Chunk>of()) {
                 terms.add(ByteBuffer.wrap(chunk.analyzeTerms()));
                 chunks.add(Candidate.newBuilder()

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.worthwise.simulator.SimulatedDisk;
+import com.worthwise.simulator.SimulatedObjectStore;
+import com.worthwise.simulator.Simulation;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.workload.ExactBm25;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,10 +32,16 @@ class KeywordIndexSimulationTest {
     private static final int DOCUMENT_COUNT = 120;
     private static final int WORD_COUNT = 60;
 
+    private static final Map<String, String> SETTINGS =
+            Map.of("copy.min_file_copy_size", "0", "store.flush_interval", "5s");
+
     private final Map<String, Page> pagesById = new TreeMap<>();
     private SimulatedApi api;
     private TestWorkspace workspace;
     private SplittableRandom random;
+
+    /** Unless it is empty, half of the new titles are this. */
+    private String identifier = "";
 
     /** {@code paragraphs} are the chunks. */
     private record Page(String title, List<String> paragraphs, String reader, int size) {}
@@ -42,9 +51,7 @@ class KeywordIndexSimulationTest {
     void scoresEqualAPlainScanThroughEditsCrashesAndSplits(long seed) {
         startCluster(seed);
         for (int round = 0; round < 40; round++) {
-            for (int count = random.nextInt(30); count > 0; count--) {
-                editPage("d" + random.nextInt(DOCUMENT_COUNT));
-            }
+            editPages(random.nextInt(30));
             switch (random.nextInt(12)) {
                 case 0, 1, 2 -> crashTextNodes();
                 case 3 -> {
@@ -68,6 +75,61 @@ class KeywordIndexSimulationTest {
         runOperation("verifications");
         assertThat(sumCounter("index.searches")).isGreaterThan(30);
         assertThat(sumCounter("discarded.indexes")).isZero();
+    }
+
+    /** Each search is complete, and the scores for the words that both analyses have never change. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void finalizationExtendsThePostingsThroughEditsAndCrashes(long seed) {
+        Simulation simulation = new Simulation(seed);
+        simulation
+                .getNetwork()
+                .setInterceptor(
+                        (message, deliver) -> deliver.accept(SimulatedCluster.reportOldestVersion(message.payload())));
+        identifier = "OAuth2Client";
+        startCluster(
+                seed,
+                new SimulatedApi(
+                        seed,
+                        new SimulatedCluster(
+                                simulation, SimulatedCluster.SEPARATE_ROLES, SETTINGS, 0, new SimulatedObjectStore()),
+                        "gateway-1"));
+        editPages(60);
+        assertThat(workspace
+                        .searchLatest("{'mode': 'keyword', 'query': 'oauth', 'principals': ['u0']}")
+                        .listHitValues("document_id"))
+                .isEmpty();
+
+        simulation.getNetwork().setInterceptor((message, deliver) -> deliver.accept(message.payload()));
+        simulation.runFor(Duration.ofSeconds(3));
+        api.client.sendRequest("POST", "/v1/admin/upgrade/finalizations", Map.of());
+        for (int round = 0; round < 30; round++) {
+            editPages(20);
+            simulation.runFor(Duration.ofMillis(random.nextInt(500)));
+            if (random.nextInt(6) == 0) {
+                crashTextNodes();
+            }
+            assertSearchMatchesPages();
+        }
+        runOperation("verifications");
+
+        assertSearchMatchesPages(List.of("oauth"), page -> page.title.contains(identifier));
+        assertThat(sumCounter("discarded.indexes")).isZero();
+    }
+
+    @Test
+    void longTitleCountsForEveryChunkWhileThePageGrowsPastItsLimitAndShrinks() {
+        startCluster(1);
+        String title = "word ".repeat(818) + "end";
+        List<String> paragraphs =
+                Stream.generate(this::createParagraph).limit(1030).toList();
+        for (int paragraphCount : List.of(1020, 1030, 1021)) {
+            putPage("long", new Page(title, paragraphs.subList(0, paragraphCount), "u0", 9));
+            Reply reply =
+                    workspace.searchLatest("{'mode': 'keyword', 'query': 'end', 'top_k': 50, 'principals': ['u0']}");
+            assertThat(reply.listHitValues("document_id")).hasSize(paragraphCount == 1030 ? 1 : 50);
+            runOperation("verifications");
+        }
     }
 
     @Test
@@ -302,7 +364,11 @@ class KeywordIndexSimulationTest {
     }
 
     private void startCluster(long seed) {
-        api = new SimulatedApi(seed, Map.of("copy.min_file_copy_size", "0", "store.flush_interval", "5s"));
+        startCluster(seed, new SimulatedApi(seed, SETTINGS));
+    }
+
+    private void startCluster(long seed, SimulatedApi startedApi) {
+        api = startedApi;
         workspace = api.workspace;
         random = new SplittableRandom(seed);
         writePages();
@@ -317,6 +383,12 @@ class KeywordIndexSimulationTest {
             operation.putAll(formatPage(page));
             return operation;
         });
+    }
+
+    private void editPages(int editCount) {
+        for (int count = 0; count < editCount; count++) {
+            editPage("d" + random.nextInt(DOCUMENT_COUNT));
+        }
     }
 
     private void editPage(String id) {
@@ -373,7 +445,7 @@ class KeywordIndexSimulationTest {
 
     private Page createPage() {
         return new Page(
-                chooseWord(),
+                !identifier.isEmpty() && random.nextBoolean() ? identifier : chooseWord(),
                 Stream.generate(this::createParagraph).limit(random.nextInt(5)).toList(),
                 "u" + random.nextInt(3),
                 random.nextInt(10));
@@ -394,6 +466,10 @@ class KeywordIndexSimulationTest {
     }
 
     private void assertSearchMatchesPages(List<String> words) {
+        assertSearchMatchesPages(words, page -> words.contains(page.title));
+    }
+
+    private void assertSearchMatchesPages(List<String> words, Predicate<Page> titleMatches) {
         int minSize = random.nextInt(5);
         String query = String.join(" ", words);
         ExactBm25 scan = new ExactBm25(List.of(query));
@@ -404,7 +480,7 @@ class KeywordIndexSimulationTest {
                 scan.addChunk(terms);
                 if (!page.reader.equals("u2")
                         && page.size > minSize
-                        && (words.contains(page.title) || words.contains(text.split(" ", -1)[0]))) {
+                        && (titleMatches.test(page) || words.contains(text.split(" ", -1)[0]))) {
                     matchesByHit.put(id + " " + text.hashCode(), terms);
                 }
             }

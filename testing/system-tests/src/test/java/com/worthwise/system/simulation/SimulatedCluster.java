@@ -14,6 +14,7 @@ import com.worthwise.node.NodeSettings;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.ShardTables;
 import com.worthwise.protocol.message.GroupMembership;
+import com.worthwise.protocol.message.HeartbeatRequest;
 import com.worthwise.protocol.message.NodeDescriptor;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.RecoverLostNodeResponse;
@@ -22,6 +23,7 @@ import com.worthwise.runtime.Clock;
 import com.worthwise.runtime.EventLoop;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.disk.DiskFile;
+import com.worthwise.runtime.format.ClusterVersion;
 import com.worthwise.runtime.http.HttpClient;
 import com.worthwise.runtime.http.HttpHandler;
 import com.worthwise.runtime.http.HttpRequest;
@@ -157,6 +159,16 @@ public final class SimulatedCluster implements TestCluster {
         rolesByName.keySet().forEach(this::startNode);
         operator = new ClusterOperator(this);
         operator.waitUntilHealthy();
+    }
+
+    /** Makes the sender of a heartbeat appear to run the earlier release, so that a new cluster does not raise its version. */
+    public static MessageLite reportOldestVersion(MessageLite payload) {
+        return payload instanceof HeartbeatRequest heartbeat
+                ? heartbeat.toBuilder()
+                        .setVersions(
+                                heartbeat.getVersions().toBuilder().setNewestVersion(ClusterVersion.SUPPORTED.oldest()))
+                        .build()
+                : payload;
     }
 
     public static String getAddress(String name) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.util.SmallFloat;
 
@@ -81,14 +82,14 @@ public final class ExactBm25 {
     }
 
     private void countTerms(byte[] text, int weight, ChunkTerms chunk) {
-        DocumentTerms.visitHashes(text, hash -> {
-            // A title does not count for the length.
-            chunk.length += weight == TITLE_WEIGHT ? 0 : 1;
+        LongConsumer counter = hash -> {
             int index = indexesByTerm.getOrDefault(hash, -1);
             if (index >= 0) {
                 chunk.frequenciesByTermIndex.addTo(index, weight);
             }
-        });
+        };
+        // A title does not count for the length.
+        DocumentTerms.visitHashes(text, counter.andThen(_ -> chunk.length += weight == TITLE_WEIGHT ? 0 : 1), counter);
     }
 
     private static List<ByteString> listTerms(String query) {

@@ -11,6 +11,7 @@ import com.worthwise.keyword.TermRun;
 import com.worthwise.keyword.TermRunMerger;
 import com.worthwise.keyword.TermRunWriter;
 import com.worthwise.keyword.TermSearch;
+import com.worthwise.keyword.analysis.Analysis;
 import com.worthwise.keyword.analysis.KeywordDocument;
 import com.worthwise.keyword.analysis.QueryTerms;
 import com.worthwise.protocol.message.SearchKeywordsRequest;
@@ -281,7 +282,7 @@ final class TermRunBenchmark {
     }
 
     private static void addChunks(String title, byte[] text, List<KeywordDocument.Chunk> chunks) {
-        ByteBuffer titleTerms = KeywordDocument.analyzeTitle(title.getBytes(UTF_8));
+        ByteBuffer titleTerms = KeywordDocument.analyzeTitle(title.getBytes(UTF_8), Analysis.EXTENDED);
         ChunkList list = Chunker.splitText(text);
         for (int index = 0; index < list.getChunkCount(); index++) {
             int start = list.getStartByte(index);
