@@ -63,6 +63,9 @@ The first fix had rejected the last one, because a slow repair would never end. 
 
 `status` named the cause. Without the throttle both copies ended, and `verify` was clean.
 
+A log replica moved as files in the last tenth of a delay of 360 s. Its sources had the default delay, which stood for a chain of about 170 earlier moves that was not run. Before the fix, the deleted text was still on the
+target when the move ended, and for 5 s more. After it, the text was gone 1 s before that end. Two earlier pairs of runs, whose start was not aligned with the wall clock's 24ths, showed no difference.
+
 **Cost.** A copy must fit between a pass of its source and the deadline before that pass: about 16 h by default, and 0.4 of a delay of up to 2 h. A log move can take one more heartbeat.
 Both new fields and the row exist only from cluster version 5.
 
