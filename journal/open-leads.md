@@ -10,8 +10,7 @@ been shown are in the [README](../README.md#known-issues).
   The simulator showed that only with altered messages, and that test now passes. Nobody has identified the change that ended it.
 - In the simulator, a split of a vector shard during a restore embedded its chunks again. By reading, its new replicas do not get the loaded vectors.
 - A forced recovery prints the range that the directory has for the partition. If its survivor takes the keys of a lost child too, `--partition` does not say so. A tester (a model) saw that, and it was left for lack of time.
-- Seen once each by a tester (a model), and not repeated: `restore --cancel` said "no unfinished restore" after an election although it had cancelled, because a resumed cancellation finds no fence. A workspace's restore with vectors
-  waited 150 s beside a paused node. Neither loses data.
+- A tester (a model) once saw a workspace's restore with vectors wait 150 s beside a paused node. It loses no data, and was left for lack of time.
 - A gateway may keep answering "two clusters are running" while its controller is down.
 - A follower that was resumed after a pause once seemed to hang. Its log was not kept, and 39 repeats did not show it.
 

@@ -133,7 +133,9 @@ final class StoredRestore {
         }
         BackupOperationRequest.Restore request = record.getRequest();
         if (request.getCancel()) {
-            return WorkspaceRestore.cancelRestore(scoped, request.getTargetWorkspaceKey(), cancelledSource.get());
+            return new RestoreCancellation(
+                            scoped, request.getTargetWorkspaceKey(), cancelledSource.get(), this::recordCheckpoint)
+                    .cancelRestore(record.getCheckpoint());
         }
         Bucket bucket = bucketOpener.apply(request.getUrl(), steps);
         if (request.getWorkspaceKey().isEmpty()) {

@@ -26,7 +26,6 @@ import com.worthwise.runtime.rpc.RpcException;
 import com.worthwise.runtime.rpc.RpcStatus;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -74,48 +73,6 @@ final class WorkspaceRestore {
         targetRange = Keys.getPrefixRange(targetKey);
         deletionId = cluster.tasks().generateId();
         restoreId = cluster.tasks().generateId();
-    }
-
-    /**
-     * Ends an unfinished restore, and deletes and releases its workspace if that has changed. It takes the fence first, so that the
-     * {@code running} restore cannot succeed, and releases that only after the controller has stored the restore's end.
-     */
-    static CompletableFuture<String> cancelRestore(
-            RestoreCluster cluster, ByteString workspaceKey, Optional<StoredRestore.CancelledRestore> running) {
-        String subject = "workspace " + Keys.getWorkspaceId(workspaceKey);
-        Supplier<CompletableFuture<?>> stopper = running.map(StoredRestore.CancelledRestore::stopper)
-                .orElse(() -> CompletableFuture.completedFuture(true));
-        return running.map(cancelled -> cancelled.restore().waitForFence())
-                .orElseGet(() -> CompletableFuture.completedFuture(true))
-                .thenCompose(mayHaveFence -> (mayHaveFence ? CompletableFuture.completedFuture(true) : stopper.get())
-                        .thenCompose(_ -> cluster.readPartition(workspaceKey))
-                        .thenCompose(partition -> {
-                            if (isFenced(partition, workspaceKey)) {
-                                return deleteFencedWorkspace(cluster, workspaceKey, stopper)
-                                        .thenApply(
-                                                _ -> "cancelled the restore of " + subject + ", which is now deleted");
-                            }
-                            if (mayHaveFence) {
-                                throw Tasks.createRejection(subject + " has no unfinished restore");
-                            }
-                            return CompletableFuture.completedFuture(
-                                    "cancelled the restore of " + subject + ", which is unchanged");
-                        }));
-    }
-
-    private static CompletableFuture<?> deleteFencedWorkspace(
-            RestoreCluster cluster, ByteString workspaceKey, Supplier<CompletableFuture<?>> stopper) {
-        long restoreId = cluster.tasks().generateId();
-        RestoreStep.Builder fence =
-                RestoreStep.newBuilder().setRestoreId(restoreId).setFenceWorkspace(true);
-        return cluster.applyStep(workspaceKey, fence)
-                .thenCompose(_ -> stopper.get())
-                // The restore can have taken the fence back before it was stopped.
-                .thenCompose(_ -> cluster.applyStep(workspaceKey, fence))
-                .thenCompose(_ -> writeOperation(cluster, restoreId, createDeletion(cluster, workspaceKey)))
-                .thenCompose(_ -> cluster.applyStep(
-                        workspaceKey,
-                        RestoreStep.newBuilder().setRestoreId(restoreId).setReleaseWorkspace(true)));
     }
 
     /** Returns true once this restore can have changed the workspace. */
@@ -308,11 +265,11 @@ final class WorkspaceRestore {
         return PartitionEpochs.getRecoveryCount(partition.getPartition().getEpoch());
     }
 
-    private static boolean isFenced(RestoreStepResponse partition, ByteString workspaceKey) {
+    static boolean isFenced(RestoreStepResponse partition, ByteString workspaceKey) {
         return RestoreSteps.findFenceId(partition.getState(), workspaceKey) != 0;
     }
 
-    private static WriteOperation createDeletion(RestoreCluster cluster, ByteString workspaceKey) {
+    static WriteOperation createDeletion(RestoreCluster cluster, ByteString workspaceKey) {
         return WriteOperation.newBuilder()
                 .setKey(workspaceKey)
                 .setDeleteWorkspace(DeleteWorkspace.newBuilder()
@@ -320,8 +277,7 @@ final class WorkspaceRestore {
                 .build();
     }
 
-    private static CompletableFuture<Long> writeOperation(
-            RestoreCluster cluster, long restoreId, WriteOperation operation) {
+    static CompletableFuture<Long> writeOperation(RestoreCluster cluster, long restoreId, WriteOperation operation) {
         return cluster.retryStep(() -> FencedWrites.sendOperations(
                         cluster.tasks(), cluster.context().getNode().router(), restoreId, List.of(operation))
                 .thenApply(response -> {

@@ -4,7 +4,10 @@ import static com.worthwise.system.backup.BackupCluster.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.worthwise.client.model.RestoreRequest;
+import com.worthwise.protocol.message.BackupJob;
 import com.worthwise.protocol.message.FencedWriteRequest;
+import com.worthwise.protocol.message.OperationStatus;
+import com.worthwise.protocol.message.RestoreRecord;
 import com.worthwise.simulator.SimulatedObjectStore;
 import com.worthwise.system.simulation.SimulatedCluster;
 import com.worthwise.testkit.history.ApiConnection;
@@ -15,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore of a workspace is cancelled after it has taken its fence. */
+/** A restore of a workspace is cancelled. */
 class CancelledRestoreSimulationTest {
     private static final RestoreRequest CANCEL =
             new RestoreRequest(null, null, false, false, "notes", null, false, true);
@@ -70,6 +73,32 @@ class CancelledRestoreSimulationTest {
         source.requireOutcome("succeeded", "compactions", Map.of());
 
         assertThat(listScanPaths()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unchanged", "now deleted"})
+    void nextLeaderReportsACancellationWhoseEndWasNotStored(String expectedOutcome) {
+        boolean fenced = expectedOutcome.equals("now deleted");
+        source.cluster.getSimulation().getNetwork().setInterceptor((message, deliver) -> {
+            boolean endsCancellation = message.payload() instanceof RestoreRecord record
+                    && record.getRequest().getCancel()
+                    && record.getStatus().getState() != OperationStatus.State.RUNNING;
+            boolean stallsRestore = message.payload() instanceof BackupJob job
+                    && job.hasReplayWorkspace()
+                    && (job.getReplayWorkspace().getRestoreId() != 0) == fenced;
+            if (!endsCancellation && !stallsRestore) {
+                deliver.accept(message.payload());
+            }
+        });
+        source.startOperation("restores", restore);
+        source.cluster.waitFor(Duration.ofSeconds(5));
+        String cancellationId = source.startOperation("restores", CANCEL);
+        source.cluster.waitFor(Duration.ofSeconds(3));
+        source.cluster.killNode("log-1");
+        source.cluster.getSimulation().getNetwork().removeInterceptor();
+        source.cluster.startNode("log-1");
+
+        assertThat(source.requireRestored(cancellationId)).endsWith(expectedOutcome);
     }
 
     private void reopenWorkspace() {
