@@ -140,6 +140,11 @@ class QueryEmbedderLoadTest {
                 .contains(429)
                 .filteredOn(status -> status == 200)
                 .hasSizeGreaterThan(minFloodSuccessCount);
+        // The first 20 s alone reach the same rate.
+        assertThat(busyStatuses.subList(0, 2000))
+                .contains(429)
+                .filteredOn(status -> status == 200)
+                .hasSizeGreaterThan(minFloodSuccessCount * 2 / 7);
     }
 
     @Test
