@@ -76,5 +76,5 @@ The base latency was the hard part. Most of these showed in the model of `Admiss
   0 and 1.0 s, but refused a busy workspace at a slow embedder with capacity (`QueryFloodSimulationTest`), so it was not kept.
 - Floods of one workspace on three nodes that shared six cores, after their first 4 s, at `0f1bfad8`: the others' search p99 was 53 to 59 ms alone, and 49 to 51 beside 9,000 deletes or patches or 3,000 searches a second. Beside 9,000 small puts it was 49 in one run and 417 in another, and
   beside 3,000 puts of 8 KB, which followed them, 342 and 1,052. None of their requests was refused, and their edits were searchable within 3.4 s at p99 in the first of those runs.
-- An import is acknowledged before the stores do its work, so the searches of its workspace get 429 first. The gateway's pacing of bulk writes would not have helped in `hot-split`: by calculation, its smallest window carries more than the 3,000 chunks a second of that import.
+- [Imports beside searches](bugs/import-starves-searches.md#open).
 - A burst at several gateways gets a whole bucket at each. An exact bound needs a round trip for each request, or a smaller burst at one gateway.

@@ -501,3 +501,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AnalysisTest`, three cases, and `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` | No longer expected to fail, with the same inputs and assertions, and further inputs | What remains of the long title and of the kill has a new test that is expected to fail. Second reader: pending |
 | `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. Second reader: pending |
 | `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. Second reader: pending |
+| `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*`, `overloadThatMakesEveryWorkspaceBusy*`, `burstOfRestrictionsOnSlowDisks*`, `burstOfPutsOnSlowDisks*` | The first has its limit of 5 s again. The next two are no longer expected to fail, and the second includes the former `overloadFromSixtyWorkspaces*`. The last covers the burst's first 10 s too | The workloads and seeds are the same. Second reader: pending |
+| `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. Second reader: pending |
+| `QueryEmbedderLoadTest.floodAtARateLimitedEmbedder*` | It again requires over 400 served queries of the flood in the first 20 s | `9a413015` had kept that rate only as the mean of 70 s. Its assertion on the others was stricter than the former one. Second reader: pending |

@@ -38,7 +38,7 @@ benchmarks/large-workspace $HOST $DIRECTORY hot-split --scale 1 --write-rate 200
 - Without `--external-faults`, the import's refusals would be a second violation.
 - Erasure was on, but at its default of 24 hours no node completed a pass. In the first run, a replica of 8.7 million chunks lacked the disk space for its erasure after the traffic, and was copied again.
 - In the first run, a split set off moves that made the next one wait for up to five minutes. The second run has [the planner's fix](bugs/split-is-followed-by-many-moves.md).
-- Nearly all 429s fell into the first two minutes, while one vector shard on two machines took the import and 250 searches a second. [The import is not slowed first](admission-control.md#open).
+- Nearly all 429s fell into the first two minutes, while one vector shard on two machines took the import and 250 searches a second. [The import was not slowed first](bugs/import-starves-searches.md).
 - Most `partial` responses came during the import. In one sample of 20 s, most vector machines were half idle, and the most refused reads belonged to a machine that lost 51% to its host and to its peer. Idle hosts are needed to separate the import's effect from theirs.
 
 ## The other two failures

@@ -29,13 +29,41 @@
 
 **Cost.** Two numbers in each heartbeat, and more threads. The first version compared a request's arrival with the time of the latest heartbeat, and so refused some below the capacity, which `FailoverSimulationTest` found. The figures above include that bug. That test also showed that a limit engaged when the arrivals stopped, because only slow requests remained to complete. It no longer does.
 
+## Connection storms
+
+On an idle machine of 32 cores, three nodes of four cores ran the production profile with TLS and a backup, on 400,000 chunks without ageing or erasure. They met the latency limits at 5,500 edits/s, and missed them at 7,000 after a shorter warm-up.
+
+**Cause.** The generator closed thousands of idle connections together, and kept at most half of its limit. It then opened up to 9,300 in 5 s, and their handshakes delayed all requests.
+
+**Fix.** `NettyHttpClient` keeps all its connections, and uses the oldest idle one before it expires (`NettyHttpClientTest`). The generator is still open loop. Each row is one run, with the p99 at the client in ms.
+
+| Build | Edits/s offered; served | Seconds | Served searches | Refusals | Storm |
+|---|---|---|---|---|---|
+| `aefcb91e` | 12,000; 6,695 | 40 | **285** | **343** | 4,260 connections |
+| | 16,000; 6,965 | 40 | **209** | **102** | None |
+| | 20,000; 8,923 | 40 | **505** | **632** | 9,308 |
+| With the fix, as in `fcdef20b` | 16,500; 8,511 | 150 | 176 | 70 | Not recorded |
+| | 21,000; 9,608 | 150 | 199 | 86 | Not recorded |
+| | 16,500; 8,788 | 300 | **250** | **191** | None, but requests of up to 6.7 s, which were not traced |
+| | 21,000; 10,064 | 300 | **201** | 95 | Not recorded |
+
+No run refused a revocation, marked a node `down` or gave a wrong answer.
+
+## A few dozen workspaces
+
+With 24 equal workspaces, the model served 3,410 of 5,000 requests a second at a p99 of 3 to 8 s. Every flow had its own queue, so the shared queues never saw the overload. Each flow also raised its base latency when its own decrease had no effect.
+
+- Only eight flows now get a queue, which replaces the samples that many busy flows gave the shared limits. The p99 is 119 ms (`overloadThatMakesEveryWorkspaceBusy*`). An independent tester (a model) then showed that a flood beside eight busy flows was not logged, so two more queues are kept for heavy flows (`floodBesideManyBusyFlows*`).
+- A latency above 500 ms that is late again after a raise of the base counts as saturation. With six workspaces, the p99 fell from between 4 and 13 s to 3.5.
+- After a test of its base in an overload, a flow stayed at its lowest limit, and so stayed overloaded when its load had fallen. It now returns to its former limit (`searchesOfALargeWorkspaceRecover*`). Doing so for floods too failed `floodAtAHotNode*`.
+- A queue that had not yet shown saturation took its expired requests for victims of an outage, and started all 170 of them. It now refuses them while others complete slowly (`OverloadSimulationTest.floodOfReads*`).
+
 ## Open
 
-- **The limits are missed over five minutes.** The slow requests wait before a gateway reads them, in episodes in which the generator uses all of its 3,333 connections to a gateway. We suspect that a pause makes clients open connections, whose TLS handshakes delay the others.
-  A pause of the generator for 300 ms, with its connections open, had no lasting effect.
-- **A thread for the handshakes did not help,** and was reverted (`git log --grep="TLS handshakes"`). Its one run of 300 s had a p99 of 2,810 ms, with a generator that stalled for 0.6 s. With that build and one node killed for 70 of 150 s, 2,914 edits/s were served at a p99 of 3,508 ms. Two searches got 503, and 38 writes 504.
-- With 24 equal workspaces, the model had a p99 of 20 s, and still has 3 to 8 s (`overloadThatMakesEveryWorkspaceBusy*`). That test passed only while the bug of the heartbeat refused requests early.
-- The first 8 s of a rising overload count as a burst, so requests wait for seconds (`AdmissionControlTest.firstSeconds*`). A cold cluster then also answers 503.
+- **Both runs of five minutes missed the 200 ms,** one by 1 ms. They were not repeated on nine machines.
+- **A gateway does not protect itself from a client's storm of handshakes.** A thread for them did not help, and was reverted (`git log --grep="TLS handshakes"`): its one run had a p99 of 2,810 ms.
+- With six workspaces, the model's p99 is 3.5 s (`overloadFromSixWorkspaces*`), and with twelve it depends on the seed. A bound on the base latency did not help.
+- The first 8 s of a rising overload count as a burst, so requests wait for seconds (`AdmissionControlTest.firstSeconds*`). A cold cluster then also answers 503. To keep 200 ms, a gateway would have to refuse within 100 ms, before it can tell an overload from a pause.
 
 ## Leads that needed no fix
 

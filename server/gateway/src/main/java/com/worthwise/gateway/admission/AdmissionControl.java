@@ -32,6 +32,11 @@ public final class AdmissionControl {
     /** An overload can make all flows busy, and none could lower the latency alone. So the others steer the shared limits. */
     private static final int MAX_BUSY_FLOW_COUNT = 8;
 
+    /** Further queues, for flows with this multiple of their first limit, so that regular flows cannot keep a flood from getting one. */
+    private static final int HEAVY_RESERVE_COUNT = 2;
+
+    private static final int HEAVY_FACTOR = 4;
+
     /** Revocations pass no shared queue, so their flows get a queue beyond that count. */
     private static final int MAX_REVOCATION_FLOW_COUNT = 1024;
 
@@ -177,8 +182,9 @@ public final class AdmissionControl {
                 addFlowQueue(flow, nowNanos);
             }
             ticket = new Ticket(flow, cost, sequenceNumber++, nowNanos, listQueues(flow));
-            long delayNanos =
-                    kind == RequestKind.BATCH && cost > 1 ? flow.partition.imports.reserveStart(cost, nowNanos) : 0;
+            long delayNanos = kind == RequestKind.BATCH && cost > 1
+                    ? flow.partition.imports.reserveStart(workspaceId, cost, nowNanos)
+                    : 0;
             if (delayNanos > 0) {
                 delayTicket(ticket, delayNanos);
             } else {
@@ -310,7 +316,11 @@ public final class AdmissionControl {
 
     /** The requests that the flow has already hold slots of the new queue too. */
     private void addFlowQueue(Flow flow, long nowNanos) {
-        if (busyFlows.size() >= (flow.key.kind().revokesAccess() ? MAX_REVOCATION_FLOW_COUNT : MAX_BUSY_FLOW_COUNT)) {
+        boolean heavy = flow.requestCount > HEAVY_FACTOR * flow.key.kind().initialLimit;
+        int maxCount = flow.key.kind().revokesAccess()
+                ? MAX_REVOCATION_FLOW_COUNT
+                : MAX_BUSY_FLOW_COUNT + (heavy ? HEAVY_RESERVE_COUNT : 0);
+        if (busyFlows.size() >= maxCount) {
             Flow idle = busyFlows.values().stream()
                     .filter(other -> other.requestCount == 0)
                     .findFirst()
@@ -567,8 +577,10 @@ public final class AdmissionControl {
             for (AdmissionQueue queue : List.copyOf(nonEmptyQueues)) {
                 queue.limit.relaxIfStalled(nowNanos);
                 startTickets(queue, nowNanos);
-                boolean saturated =
-                        gatewayOverloaded || queue.isOverloaded(nowNanos) || queue.limit.isSaturated(nowNanos);
+                boolean saturated = gatewayOverloaded
+                        || queue.isOverloaded(nowNanos)
+                        || queue.limit.isSaturated(nowNanos)
+                        || queue.limit.isProgressingSlowly(nowNanos);
                 for (Ticket ticket : queue.removeExpiredTickets(gatewayOverloaded, nowNanos)) {
                     // Without saturation the cause is an outage, which the request's handler reports.
                     if (saturated) {

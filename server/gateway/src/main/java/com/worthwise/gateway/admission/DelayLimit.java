@@ -72,6 +72,7 @@ final class DelayLimit {
     private double limit;
     private int runningCount;
     private long progressNanos;
+    private long sampleNanos;
 
     private final long[] samples = new long[MAX_SAMPLE_COUNT];
     private int sampleCount;
@@ -144,6 +145,13 @@ final class DelayLimit {
     /** Returns true if a recent decrease has lowered the latency, which shows that the load causes it. */
     boolean isSaturated(long nowNanos) {
         return nowNanos - saturationEndNanos < 0;
+    }
+
+    /** Returns true if requests keep completing, as in no outage, but so slowly that no decrease may have shown its effect yet. */
+    boolean isProgressingSlowly(long nowNanos) {
+        return isCongested(nowNanos)
+                && medianNanos > MAX_STEADY_LATENCY_NANOS
+                && nowNanos - sampleNanos < MIN_STALL_NANOS;
     }
 
     /** Returns true if deferrals caused the latest decrease. The log can then defer every put for a second, whatever its capacity. */
@@ -222,6 +230,7 @@ final class DelayLimit {
     /** Records the latency of a request that began at {@code startNanos}. */
     void recordSample(long startNanos, long latencyNanos, long nowNanos) {
         progressNanos = nowNanos;
+        sampleNanos = nowNanos;
         if (startNanos - periodStartNanos >= 0 || Double.isInfinite(limit)) {
             firstSampleStartNanos = sampleCount == 0 ? startNanos : firstSampleStartNanos;
             samples[sampleCount++ % MAX_SAMPLE_COUNT] = latencyNanos;

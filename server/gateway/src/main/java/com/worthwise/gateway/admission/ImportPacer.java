@@ -1,5 +1,8 @@
 package com.worthwise.gateway.admission;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Limits the rate of one partition's large batches so that its searches stay fast. Not thread-safe.
  *
@@ -39,12 +42,14 @@ final class ImportPacer {
     /** The time in which the stores work off the batches that were acknowledged earlier. */
     private static final long DRAIN_NANOS = 3_000_000_000L;
 
+    /** Each workspace has the rate for itself, so that no batch waits behind another workspace's import. */
+    private final Map<String, Long> nextStartNanosByWorkspaceId = new HashMap<>();
+
     private double maxCostPerSecond = Double.POSITIVE_INFINITY;
     private double minCostPerSecond = MIN_COST_PER_SECOND;
     private double recentCostPerSecond;
     private double baseNanos;
     private double previousMeanNanos;
-    private long nextStartNanos;
     private long lastLateNanos;
 
     /** The end of the latest period with batches above the lowest rate. */
@@ -56,20 +61,20 @@ final class ImportPacer {
     private int sampleCount;
 
     ImportPacer(long nowNanos) {
-        nextStartNanos = nowNanos;
         lastLateNanos = nowNanos;
         periodStartNanos = nowNanos;
         importEndNanos = nowNanos - DRAIN_NANOS;
     }
 
     /** Returns the delay of a batch in nanoseconds. Above {@link #MAX_DELAY_NANOS}, it has reserved nothing and must be refused. */
-    long reserveStart(int cost, long nowNanos) {
+    long reserveStart(String workspaceId, int cost, long nowNanos) {
         advancePeriod(nowNanos);
-        long delayNanos = Math.max(0, nextStartNanos - nowNanos);
+        long delayNanos = Math.max(0, nextStartNanosByWorkspaceId.getOrDefault(workspaceId, nowNanos) - nowNanos);
         if (delayNanos <= MAX_DELAY_NANOS) {
             periodCost += cost;
-            nextStartNanos =
-                    nowNanos + delayNanos + Math.min(MAX_INTERVAL_NANOS, (long) (1e9 * cost / maxCostPerSecond));
+            nextStartNanosByWorkspaceId.put(
+                    workspaceId,
+                    nowNanos + delayNanos + Math.min(MAX_INTERVAL_NANOS, (long) (1e9 * cost / maxCostPerSecond)));
         }
         return delayNanos;
     }
@@ -107,6 +112,7 @@ final class ImportPacer {
             double usedRate = Math.min(maxCostPerSecond, 1.5 * Math.max(costPerSecond, recentCostPerSecond));
             maxCostPerSecond = Math.max(minCostPerSecond, usedRate * Math.max(MIN_DECREASE, Math.sqrt(ratio)));
         }
+        nextStartNanosByWorkspaceId.values().removeIf(startNanos -> startNanos - nowNanos <= 0);
         previousMeanNanos = meanNanos;
         periodStartNanos = nowNanos;
         periodCost = 0;

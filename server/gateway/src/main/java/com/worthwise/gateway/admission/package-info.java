@@ -24,7 +24,7 @@
  * </pre>
  *
  * <p>A flow is busy once its unanswered requests exceed that first limit. It passes its own queue instead of that of the partition's writes, and its
- * latency steers no shared limit. Only eight flows get such a queue, apart from revocations, because an overload can make all flows busy. One of
+ * latency steers no shared limit. Only eight flows and two heavy ones get such a queue, apart from revocations, because an overload can make all flows busy. One of
  * writes starts from the base latency of its partition. So a heavy workspace throttles only itself, a hot node only its partitions, and a lagging store only
  * their writes. A silent node yields no samples, and a limit whose requests all wait for it doubles twice a second.
  *

@@ -262,19 +262,45 @@ class AdmissionControlTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an import starts at its full rate", withExceptions = KnownFailure.class)
+    void firstSecondsOfAnImportGetNoSearchRefused() {
+        importBesideSearches();
+
+        List<Outcome> searches = select(10, 20, RequestKind.READ);
+        KnownFailure.runAssertion(() -> assertThat(countServed(searches)).isEqualTo(searches.size()));
+    }
+
+    @Test
     void importThatWaitsForItsResponsesGetsTheCapacityThatSearchesLeave() {
-        startLoad(250, 90, _ -> new Request("large", 0, RequestKind.READ, 2 * MILLI));
-        simulation.runFor(Duration.ofSeconds(10));
-        for (int connection = 0; connection < 8; connection++) {
-            sendBatches(connection, 20 * MILLI, 90);
-        }
-        simulation.runFor(Duration.ofSeconds(90));
+        importBesideSearches();
 
         assertThat(select(0, 90, RequestKind.BATCH)).allMatch(Outcome::served);
         assertThat(select(20, 90, RequestKind.READ)).allMatch(Outcome::served);
         assertThat(computePercentile(select(20, 90, RequestKind.READ), 99)).isLessThan(200);
         // The searches and the pauses leave time for 21 batches a second.
         assertThat(select(30, 90, RequestKind.BATCH)).hasSizeGreaterThan(60 * 12);
+    }
+
+    @Test
+    void importDelaysNoBatchOfAnotherWorkspace() {
+        startLoad(250, 30, _ -> new Request("large", 0, RequestKind.READ, 3 * MILLI));
+        startLoad(50, 30, _ -> new Request("large", 0, RequestKind.BATCH, 10 * MILLI));
+        startLoad(1, 30, _ -> new Request("neighbor", 0, RequestKind.BATCH, MILLI));
+        simulation.runFor(Duration.ofSeconds(45));
+
+        List<Outcome> batches = select(0, 30, request -> request.workspaceId().equals("neighbor"));
+        assertThat(batches).isNotEmpty().allMatch(outcome -> outcome.served() && outcome.millis() < 2000);
+    }
+
+    @Test
+    void floodBesideManyBusyFlowsIsThrottled() {
+        extraLatencyNanos = 300 * MILLI;
+        startLoad(9 * 50 * NODE_COUNT, 20, index -> new Request("busy-" + index % 9, 1, RequestKind.READ, MILLI / 100));
+        simulation.runFor(Duration.ofSeconds(10));
+        startLoad(3000, 10, _ -> new Request("flood", 0, RequestKind.READ, 5 * MILLI));
+        simulation.runFor(Duration.ofSeconds(8));
+
+        assertThat(gateways).allMatch(gateway -> gateway.countThrottledFlows() > 0);
     }
 
     @Test
@@ -337,6 +363,15 @@ class AdmissionControlTest {
 
         assertThat(outcomes).allMatch(Outcome::served);
         assertThat(computePercentile(select(13, 16, _ -> true), 99)).isLessThan(200);
+    }
+
+    private void importBesideSearches() {
+        startLoad(250, 90, _ -> new Request("large", 0, RequestKind.READ, 2 * MILLI));
+        simulation.runFor(Duration.ofSeconds(10));
+        for (int connection = 0; connection < 8; connection++) {
+            sendBatches(connection, 20 * MILLI, 90);
+        }
+        simulation.runFor(Duration.ofSeconds(90));
     }
 
     private void sendBurstOnSlowDisks(RequestKind kind) {
