@@ -8,13 +8,14 @@
 
 **Fix.** The log's scan says which of its tombstones stand for lost pages, and a verification that meets one fails with their count.
 Each log replica also reports the problem `documents_damaged`, which has an alert, until all of them are replaced or deleted. The marks of lost texts outlive their
-pages and have no keys, since a key would escape erasure. So `LostDocumentFinder` scans the rows up to the first lost page, and then checks only that one. A lost row now gets such a mark too.
+pages and have no keys, since a key would escape erasure. So `LostDocumentFinder` scans the rows up to the first lost page, and then checks only that one. A lost row sets a flag that starts the same scan.
+The first version gave it the mark of a lost text instead. `AlteredRowReplayTest` noticed the leftover mark, which by reading could also have kept a replayed patch's text from being repaired.
 
 By reading, a replica that had loaded a lost text from a backup did not consult its marks for writes until a restart. It does now.
 
 **Test.** `LogCorruptionTest.textThatNoReplicaCanRead*` and `tableBlockThatNoReplicaCanReadCosts*`, and `OutageTest.damagedPageIsNamed`.
 
-**Cost.** Two optional fields in messages, which release 0.2.0 ignores, and no stored format. A replica that has ever marked a loss scans its rows after each start, 65,536 a second, so in a large
+**Cost.** Two optional fields in messages, which release 0.2.0 ignores, as it does the flag. A replica that has ever marked a loss scans its rows after each start, 65,536 a second, so in a large
 partition the problem can appear or end minutes late, unless a read meets the page. A row that an earlier release lost has no mark, and is reported after a `GET` or `verify`.
 If the controller's leader changes during a verification, the lost pages so far count as missing.
 

@@ -274,6 +274,10 @@ final class TestReplica implements PartitionState.Listener {
             }
             try (DatabaseReader.Cursor cursor = database.openCursor(table, new byte[0], new byte[0])) {
                 while (cursor.advance()) {
+                    // Like the table of versions, this flag is local to a replica.
+                    if (table.equals(LogTables.CONTROL) && Arrays.equals(cursor.getKey(), LogTables.LOST_ROWS_KEY)) {
+                        continue;
+                    }
                     rows.add(table.name() + " " + HexFormat.of().formatHex(cursor.getKey()) + " "
                             + Arrays.hashCode(cursor.getValue()));
                 }

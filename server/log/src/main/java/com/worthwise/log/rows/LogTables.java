@@ -66,7 +66,10 @@ public final class LogTables {
     /** The value is a wall clock time (8 bytes) before which nothing in the files was removed. Absent if none is known. */
     public static final byte[] ERASURE_KEY = "erasure".getBytes(StandardCharsets.US_ASCII);
 
-    /** Followed by the version of a text or row that no member could supply. It is local to a replica, and the value is empty. */
+    /** Present once this replica has stored a lost row, and empty. It only starts a scan, so release 0.2.0 can ignore it. */
+    public static final byte[] LOST_ROWS_KEY = "has_lost_rows".getBytes(StandardCharsets.US_ASCII);
+
+    /** Followed by a text version that no member could supply. It is local to a replica, and the value is empty. */
     private static final byte[] LOST_TEXT_PREFIX = "lost".getBytes(StandardCharsets.US_ASCII);
 
     public static final byte[] UNBOUNDED = {};
@@ -165,7 +168,7 @@ public final class LogTables {
     public static void putDocument(
             WriteBatch batch, byte[] key, DocumentRow stored, DocumentRow row, StoredText newText) {
         if (row.getLost()) {
-            batch.put(CONTROL, encodeLostTextKey(row.getVersion()), new byte[0]);
+            batch.put(CONTROL, LOST_ROWS_KEY, new byte[0]);
         }
         putEncodedDocument(
                 batch,

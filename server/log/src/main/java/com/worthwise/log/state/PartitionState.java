@@ -478,7 +478,7 @@ public final class PartitionState {
                 LogTables.CONTROL, LogTables.encodeLostTextKey(0), LogTables.encodeLostTextKey(Long.MAX_VALUE))) {
             hasLostTexts = lostTexts.advance();
         }
-        if (hasLostTexts) {
+        if (hasLostTexts || database.getValue(LogTables.CONTROL, LogTables.LOST_ROWS_KEY) != null) {
             countLoss();
         }
     }
