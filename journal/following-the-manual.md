@@ -52,3 +52,12 @@ Not followed: a kill during the load of the log, a lost partition or vector shar
 
 Three nodes with TLS and an embedding server that checked its key ran under the same load. They were restarted one at a time into a later build of the same cluster version, finalized, and changed from 64 to 128 dimensions.
 They then reloaded a key, refused a certificate without its key, reloaded a whole one, and restarted without the old model's settings. No request failed, no search was wrong, and `verify` was clean.
+
+## Version 0.3.0
+
+A developer (a model) built the package where the default `java` was 17, and ran it with TLS on four loopback addresses and a `file://` backup, without load. It ran the commands of the deployment, the rolling restart,
+`upgrade finalize`, the three of `backup`, the three restores of a workspace, `compact`, the addition and drain of a node, the listing of `quarantine`, `--trust-disks` after a kill of all nodes, `--lost-node` and a take-over.
+All did what the manual says, but `status` was wrong [after the loss of a node](bugs/healthy-without-a-third-log-node.md) and [after the take-over](bugs/take-over-reports-a-foreign-backup.md).
+
+The machine runs neither systemd nor an SSH server, so the lines with `ssh`, `scp`, `sudo` and `systemctl` were replaced by copies and the unit's `ExecStart` command.
+This run omitted `--accept-data-loss`, `--adopt-node`, `--controller`, `--partition`, `--skip-vectors`, and `quarantine --delete` and `--restore`.

@@ -54,7 +54,6 @@ been shown are in the [README](../README.md#known-issues).
 Independent testers (models) left these without a script.
 
 - A backward clock step about as long as an earlier outage shifts `restore --at`, by reading. It is left because the manifests are then the same as after a restart with a wrong clock and its correction, where the shift is right.
-- Right after a take-over, `status` once had a critical problem that the bucket held the backup of another cluster, which was false. It was not repeated.
 - A new cluster of one node at the seed address of a running cluster once logged no cause for its wait. It was not repeated.
 - `backup verify` skips `witness/`. That was left, because no restore reads an older record, and the cluster replaces a damaged newest one (`WitnessSimulationTest.damagedRecordIsReplaced`).
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.

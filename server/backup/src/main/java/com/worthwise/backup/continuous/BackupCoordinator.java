@@ -73,7 +73,9 @@ public final class BackupCoordinator {
     /** Thread-safe. */
     public BackupReport createReport() {
         BackupManifest manifest = newest;
-        String detail = describeFailure();
+        // Only the next round reads the bucket again after a take-over.
+        boolean takenOver = foreign && manifest.getSequence() > 0 && !isForeign(manifest);
+        String detail = takenOver ? peers.describeDisagreement() : describeFailure();
         BackupProgress.Builder progress = peers.getProgress().toBuilder();
         boolean hasRestorePoint = progress.getSequence() > 0;
         if (manifest.getSequence() > 0) {
@@ -81,7 +83,7 @@ public final class BackupCoordinator {
             BackupReports.recordManifest(progress, manifest, foreign);
             hasRestorePoint = coversOwnKeys(manifest.getPartitionsList());
         }
-        BackupReport.State state = foreign
+        BackupReport.State state = foreign && !takenOver
                 ? BackupReport.State.FOREIGN
                 : !detail.isEmpty()
                         ? BackupReport.State.FAILING
@@ -136,6 +138,12 @@ public final class BackupCoordinator {
                 && Chains.coversAllKeys(chains)
                 && chains.getFirst().getTimelineId()
                         == context.getNode().timeline().getBucketTimeline().getTimelineId();
+    }
+
+    private boolean isForeign(BackupManifest manifest) {
+        Timeline timeline = context.getNode().timeline().getBucketTimeline();
+        return Timelines.areDifferent(timeline, manifest.getTimeline())
+                && !Timelines.supersedes(timeline, manifest.getTimeline());
     }
 
     private String describeFailure() {
@@ -193,8 +201,7 @@ public final class BackupCoordinator {
             closeSession();
             context.getNode().timeline().observeBucketTimeline(manifest.getTimeline());
             boolean wasForeign = foreign;
-            foreign = Timelines.areDifferent(timeline, manifest.getTimeline())
-                    && !Timelines.supersedes(timeline, manifest.getTimeline());
+            foreign = isForeign(manifest);
             if (wasForeign && !foreign) {
                 recordFailure("");
             }

@@ -66,6 +66,22 @@ class BackupOwnershipSimulationTest {
     }
 
     @Test
+    void backupIsNotForeignOnceATakeOverHasSucceeded() {
+        BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
+        source.putPages("notes", 1);
+        source.flushBackup();
+        BackupCluster target = new BackupCluster(2, "all=1", bucket, "backup.url", URL, "backup.interval", "5m");
+        target.cluster.waitFor(Duration.ofSeconds(5));
+        assertThat(target.getStatus().state()).isEqualTo("foreign");
+
+        target.restoreBackup(RestoreRequest.ofCluster(URL, null, true));
+
+        assertThat(target.getStatus().state()).isIn("starting", "running");
+        assertThat(target.operator.findStatus("").orElseThrow().problems())
+                .noneMatch(problem -> problem.kind().equals("backup_failing"));
+    }
+
+    @Test
     void serverThatReplacesObjectsGetsNoManifestAndNoClaim() {
         bucket.setConditional(false);
         BackupCluster source = new BackupCluster(1, "all=1", bucket, "backup.url", URL);
