@@ -27,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 final class LogCorruptionTest {
     private static final int DOCUMENT_COUNT = 300;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final List<String> WORKSPACE_IDS = new ArrayList<>();
     private static TemporaryCluster temporary;
     private static LocalCluster cluster;
     private static List<ClusterFile.Node> nodes;
@@ -74,6 +76,7 @@ final class LogCorruptionTest {
     @BeforeEach
     void putDocumentsAndStop(TestInfo test) {
         workspaceId = test.getTestMethod().orElseThrow().getName();
+        WORKSPACE_IDS.add(workspaceId);
         client = cluster.createClient();
         try (ExecutorService executor = Executors.newFixedThreadPool(32)) {
             IntStream.range(0, DOCUMENT_COUNT)
@@ -259,7 +262,13 @@ final class LogCorruptionTest {
         assertThat(Polling.waitUntil(TIMEOUT, this::isDamageInStatus)).isTrue();
     }
 
+    /** A damaged block can also have held documents of another test's workspace, which the status would rightly report. */
     private void checkNoDamageIsReported() {
+        for (String otherId : WORKSPACE_IDS) {
+            if (!otherId.equals(workspaceId)) {
+                client.deleteWorkspace(otherId);
+            }
+        }
         assertThat(Polling.waitUntil(TIMEOUT, () -> !isDamageInStatus())).isTrue();
         CommandResult verification = CommandResult.runOnCluster(cluster, "verify", "--workspace", workspaceId);
         assertThat(verification.exitCode()).as(verification.output()).isZero();
