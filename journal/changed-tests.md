@@ -504,4 +504,15 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*`, `overloadThatMakesEveryWorkspaceBusy*`, `burstOfRestrictionsOnSlowDisks*`, `burstOfPutsOnSlowDisks*` | The first has its limit of 5 s again. The next two are no longer expected to fail, and the second includes the former `overloadFromSixtyWorkspaces*`. The last covers the burst's first 10 s too | The workloads and seeds are the same. Second reader: pending |
 | `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. Second reader: pending |
 | `QueryEmbedderLoadTest.floodAtARateLimitedEmbedder*` | It again requires over 400 served queries of the flood in the first 20 s | `9a413015` had kept that rate only as the mean of 70 s. Its assertion on the others was stricter than the former one. Second reader: pending |
+| `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. A second reader (a model) read the diff. As strict. The test itself passes the time from replica to replica, so only that simulation shows that a real one inherits it |
+| `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. A second reader (a model) read the diff. Stricter for the example's pipeline. **Weaker** for the sink alone: with another source of records, it still misses both cases, and no test shows that any more |
+| `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. A second reader (a model) read the diff. The old test was wrong. The new one is stricter: two restrictions, three later writes and four kinds of restore |
+| `BackupOwnershipSimulationTest.flushHasTheVectorsOfAVersion*` | The bucket lacks its data objects during the forced recovery | The recovery would otherwise [take the later version from the backup](bugs/recovery-ignores-newer-backup.md), and bring no version back. The assertions are unchanged. A second reader (a model) read the diff. As strict: the objects return before the steps that it checks |
+| `BackupCluster.electControllerLeader`, a helper of three tests | It writes its entry at the leader instead of through a gateway | The gateway waited for the isolated voters until they were fenced, so some nodes could never be elected. The assertions are unchanged. A second reader (a model) read the diff. As strict: the entry only makes the isolated voters outdated |
+| `SinkTaskTest.recreatedTopicIsReadFromItsStart` | `SinkSimulationTest.recreatedTopicFails*` replaces it | It required [the bug](bugs/sink-misses-recreated-topic.md). The new one also reads the topic from its start, once the offset is set. A second reader (a model) read the diff. The old test was wrong, since it passed over an unread record. The new one is stricter |
+| `SinkSimulationTest.taskWithoutMemoryWaits*` | At the quota it requires restricted pages, no delay of another workspace and equal pages afterwards, instead of a failure | The task [no longer needs to fail](bugs/sink-memory-full-of-refused-puts.md). `taskWhoseMemoryIsFullOfPatches*` keeps the former assertion. A second reader (a model) read the diff. Outdated, and stricter: the same seed and writes must now end with equal pages |
+| `SinkSimulationTest.expiryIsNoticed*`, `RetentionCheckTest` | The first is now two cases of `expiryOfUnreadRecords*`. The second reads the offset instead of its metadata | The same seeds and polls, and those cases also check the named offset. A second reader (a model) read the diff. Stricter. `RetentionCheckTest` requires the same offset, but no longer its encoding |
+| `AnalysisTest`, three cases, and `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` | No longer expected to fail, with the same inputs and assertions, and further inputs | What remains of the long title and of the kill has a new test that is expected to fail. A second reader (a model) read the diff. Stricter. The kill keeps its 5 s, and the title is checked with the extended analysis |
+| `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. A second reader (a model) read the diff. Stricter |
+| `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. A second reader (a model) read the diff. As strict for the basic analysis. Neither covers the extended one, which a finalized cluster uses |
 | The log's `TestReplica.dumpRows` | It omits the new flag `has_lost_rows`, which [only starts a scan](bugs/verify-passes-beside-damaged-pages.md) and is local to a replica | As strict, by its author: exactly one new key is exempt. Second reader: pending |
