@@ -516,3 +516,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. A second reader (a model) read the diff. Stricter |
 | `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. A second reader (a model) read the diff. As strict for the basic analysis. Neither covers the extended one, which a finalized cluster uses |
 | The log's `TestReplica.dumpRows` | It omits the new flag `has_lost_rows`, which [only starts a scan](bugs/verify-passes-beside-damaged-pages.md) and is local to a replica | As strict, by its author: exactly one new key is exempt. Second reader: pending |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | No further change. The release's own test was run on the release's code with the seeds 1 to 4 | It fails there with two of them, so 27 MiB without a merge held only for its seed. Today it fails with three, the original seed included, on the same bound of cached vectors. The assertions are the release's. Second reader: pending |
+| `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline` | The target joins after 40 s instead of 45 s | The move begins 5 s later, and the jitter can start the source's pass after 50 s. Another schedule did that, and the test failed its own check that the copy has the removed text. The copy now always precedes that pass. The assertions and the deadline are the same. Second reader: pending |

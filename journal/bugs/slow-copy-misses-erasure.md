@@ -47,9 +47,10 @@ The first fix left three gaps, two of them with tests that were expected to fail
 |---|---|
 | A log replica inherited no time, so each move restarted its wait | It stores the time in a row, which a copy of files, a split and a new field of `CopyBatch` carry. Near the deadline, the controller promotes a moved learner only after it has had an attempt. A repair does not wait |
 | A replica that had never been erased passed no time on, in the stores too | It stores the time that its node assumes |
-| A copy started again only once, and a log replica's copy of rows never | Each starts again at every deadline that it has inherited |
+| A copy started again only once, and a log replica's copy of rows never | Each starts again at up to four deadlines that it has inherited |
 
-The first fix had rejected the last one, because a slow repair would never end. The deadline is a promise and the end of a copy is not, so the copy now yields. From its second restart,
+**Wrong guess.** The first version had no limit of restarts, because the deadline is a promise and the end of a copy is not. With a delay of 3 s, a split in `DeltaFaultsSimulationTest` then started again 148 times, and
+never ended. A repair would have left its shard with one replica. The runs below had that version, and at most four restarts. From a copy's second restart,
 `status` names the cause and the settings, and a saturated node refuses some puts. Erasing an unfinished copy in place would avoid the conflict. It needs the feed beside the copy, which was not built.
 
 **Tests.** `NodeEraserTest.erasesALog*`, `erasesACopy*` and `rebuildFromTheLog*`, and `ErasureSimulationTest.logReplicaNearItsDeadline*` and `copyOfRowsThatSpans*`.
@@ -66,8 +67,10 @@ The first fix had rejected the last one, because a slow repair would never end. 
 A log replica moved as files in the last tenth of a delay of 360 s. Its sources had the default delay, which stood for a chain of about 170 earlier moves that was not run. Before the fix, the deleted text was still on the
 target when the move ended, and for 5 s more. After it, the text was gone 1 s before that end. Two earlier pairs of runs, whose start was not aligned with the wall clock's 24ths, showed no difference.
 
-**Cost.** A copy must fit between a pass of its source and the deadline before that pass: about 16 h by default, and 0.4 of a delay of up to 2 h. A log move can take one more heartbeat.
+**Cost.** A slow copy is made up to five times. A log move can take one more heartbeat.
 Both new fields and the row exist only from cluster version 5.
+
+**Open.** A copy that needs longer than the interval of its source's passes, about 16 h by default and 0.4 of a delay of up to 2 h, is erased late in its fifth attempt. `NodeEraserTest.erasesACopyThatSpansFiveDeadlines` is expected to fail.
 
 **Limits.** A shard that has no replica left is rebuilt from the log with at most one restart. A log replica that was behind or damaged keeps its rows during its copy, because they can be the last ones of a document.
 Both count as damaged in the manual, and the node reports the delay.

@@ -25,7 +25,7 @@ The settings alternated, each run had a new cluster, and other work kept the mac
 
 **One input for each request.** Such a server cannot be checked in the same request. Behind a load balancer with two models, each check that reached the right one released a vector, for as long as both ran. A round robin
 could send every text to one model and every check to the other. A vector node now needs 32 passed checks in a row after its start and after each mismatch, and every eighth call has a second check.
-`serverWithOneInputPerRequestStops*` has no wrong vector if the models are mixed from the start, and bounds those before the first mismatch otherwise. The cost is 32 small requests at each start, and a sixteenth more later.
+`serverWithOneInputPerRequestStops*` has no wrong vector if the models are mixed from the start, and bounds those before the first mismatch otherwise. Without the rule, 14 of its 200 calls got a wrong vector from a random choice of two servers, and all from a round robin. It was not run on real processes. The cost is 32 small requests at each start, and a sixteenth more later.
 
 **Open.** No node can detect the first wrong response of such a server: its responses equal those of one model that embeds this text differently. A server that takes one input for each request, or refuses the reference text, cannot be checked in the same request (`serverWithOneInputPerRequest*`, expected to fail). Nor is the call after a failure, until the node has had one combined response.
 A model with a similarity of 0.97 passes, because that cannot be told from a server's numeric noise.

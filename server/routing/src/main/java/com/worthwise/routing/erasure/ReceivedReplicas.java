@@ -27,6 +27,9 @@ final class ReceivedReplicas {
 
     private static final int MIN_WAIT_DIVISOR = 288;
 
+    /** A copy that takes longer than the interval of its source's passes would never end, and leave a shard with one replica. */
+    static final int MAX_CANCEL_COUNT = 4;
+
     private final ErasureAges ages;
 
     /** The targets that existed at the start and have not been seen open. Any other opening may follow a file copy. */
@@ -123,7 +126,7 @@ final class ReceivedReplicas {
         receipts.forEach((target, receipt) -> {
             long limitMillis = receipt.getErasedBeforeMillis() + ages.getCopyLimitMillis();
             if (!receipt.copyCancelled
-                    && (receipt.cancelCount == 0 || receipt.inheritedMillis != 0)
+                    && receipt.cancelCount < (receipt.inheritedMillis == 0 ? 1 : MAX_CANCEL_COUNT)
                     && receipt.receiptMillis < limitMillis
                     && limitMillis <= nowMillis
                     && target.isBeingCopied()) {
@@ -134,7 +137,7 @@ final class ReceivedReplicas {
         });
     }
 
-    /** Returns a copy that was cancelled again after a whole interval between two erasures of its source, and so may never end. */
+    /** Returns a copy that was cancelled again after a whole interval between two erasures of its source. */
     Optional<ErasureTarget> findRepeatedlyCancelledCopy() {
         return receipts.entrySet().stream()
                 .filter(entry ->

@@ -38,9 +38,9 @@
  *   <li>A 48th of the delay after its source's pass was due, a received replica is erased without a further wait.
  *   <li>From seven eighths, the target of a transition has an attempt before it cuts over. So has a log learner
  *       before its promotion, except in a repair.
- *   <li>A 48th before the deadline, an unfinished copy is deleted and starts again, and the source closes its export. A
- *       copy that takes longer than the interval of its source's passes therefore never ends, and the node names that
- *       cause. A rebuild from the log starts again only once, and a log replica that had a state of its own never.
+ *   <li>A 48th before the deadline, an unfinished copy is deleted and starts again, and the source closes its export. That
+ *       happens at most four times, so that a repair ends, and the node names the cause from the second.
+ *       A rebuild from the log starts again only once, and a log replica that had a state of its own never.
  * </ol>
  *
  * <h2>Steps</h2>

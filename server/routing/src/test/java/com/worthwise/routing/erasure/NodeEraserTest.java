@@ -11,6 +11,7 @@ import com.worthwise.protocol.message.HeartbeatResponse;
 import com.worthwise.protocol.message.KeyRange;
 import com.worthwise.runtime.Futures;
 import com.worthwise.runtime.settings.Settings;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedNode;
 import com.worthwise.simulator.Simulation;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeEraserTest {
     private static final Duration MAX_DELAY = Duration.ofMinutes(10);
@@ -259,6 +261,32 @@ class NodeEraserTest {
 
         assertThat(second.cancelCount).isOne();
         assertThat(eraser.findBlockedErasure().orElseThrow().getDetail()).contains("keeps starting again");
+    }
+
+    @Test
+    void copyThatIsTooSlowForTheDelayContinuesAfterFourRestarts() {
+        assertThat(countRestartsOfASlowCopy()).isEqualTo(ReceivedReplicas.MAX_CANCEL_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A copy starts again at most four times, so that a repair ends",
+            withExceptions = KnownFailure.class)
+    void erasesACopyThatSpansFiveDeadlines() {
+        int restartCount = countRestartsOfASlowCopy();
+
+        KnownFailure.runAssertion(() -> assertThat(restartCount).isEqualTo(5));
+    }
+
+    private int countRestartsOfASlowCopy() {
+        int restartCount = 0;
+        for (int attempt = 0; attempt < 5; attempt++) {
+            Target copy = addCopy(Duration.ZERO);
+            simulation.runFor(MAX_DELAY);
+            restartCount += copy.cancelCount;
+            targets.remove(copy);
+        }
+        return restartCount;
     }
 
     @Test

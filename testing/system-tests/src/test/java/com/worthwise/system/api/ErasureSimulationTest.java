@@ -7,6 +7,7 @@ import com.worthwise.protocol.Keys;
 import com.worthwise.protocol.message.Change;
 import com.worthwise.protocol.message.ChangeMembershipRequest;
 import com.worthwise.protocol.message.FetchChangesResponse;
+import com.worthwise.protocol.message.GetPartitionRequest;
 import com.worthwise.runtime.disk.DiskFile;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.operations.DataDirectorySearch;
@@ -71,7 +72,14 @@ class ErasureSimulationTest {
         api.cluster.changeSetting(ClusterSettings.ERASURE_MAX_DELAY, "600s");
         String targetName = api.cluster.addNode("log");
         List<Boolean> secretsAtPromotions = new ArrayList<>();
+        long leaderReachableMillis = api.getNowMillis() + 6000;
         api.simulation.getNetwork().setInterceptor((message, deliver) -> {
+            // This delays the erasure, as the rewrite of a large replica would.
+            if (message.payload() instanceof GetPartitionRequest
+                    && message.sender().startsWith(targetName)
+                    && api.getNowMillis() < leaderReachableMillis) {
+                return;
+            }
             if (message.payload() instanceof ChangeMembershipRequest request
                     && request.getAction() == ChangeMembershipRequest.Action.PROMOTE_LEARNER
                     && request.getPartitionId() != 0) {
@@ -136,7 +144,8 @@ class ErasureSimulationTest {
         compactCluster();
         long editMillis = api.getNowMillis();
         putPages(40, "harmless");
-        runUntilMillis(editMillis + 45_000);
+        // The move begins 5 s later, and the jitter can start a pass of its source after 50 s.
+        runUntilMillis(editMillis + 40_000);
         // Balancing moves the workspace's shard to this node.
         String targetName = api.cluster.addNode("text");
 
