@@ -7,7 +7,10 @@
 **Cause:** A record had no field for the restrictions that a row remembers.
 
 **Fix:** `field_sources` has the entry `restrictions`, which every client already copies. A restore adds them to the stored ones, also if the content is equal, and an overwriting one replaces those.
-If the stored page supersedes the record but not its restriction, `import` narrows that page.
+If the record is refused, `import` repeats each restriction.
+
+**What failed:** At first `import` sent the record's readers under the restriction's version. An independent tester (a model) showed that this removed the readers of a later put, and skipped a record without a source version:
+`ImportFailureTest.refusedRecordAppliesTheListOfItsRestriction`.
 
 **Test:** `RestoreApiTest.restoreFromAnExportKeepsTheSourceVersionsOfRestrictions` and `ImportFailureTest.exportedRestrictionNarrowsAnOlderPut`.
 

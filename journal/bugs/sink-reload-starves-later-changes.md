@@ -7,6 +7,7 @@
 **Cause:** Those pages were evicted again after each attempt, and each reload started at them and ended after a second.
 
 **Fix:** A reload starts at the first waiting queue after the end of the previous one. One round of retries also has at most 16 MiB of records, and the next waits four times as long as the refused ones took.
+With the tester's script all 3,000 pages arrived after 65 s, against 2 s without the large pages, which still take their turns and their share of the memory.
 
 **Test:** `SinkSimulationTest.pagesThatAreEvictedAgainAndAgainDelayNoOtherReload` and `slowRefusedRetries*`.
 

@@ -8,6 +8,7 @@ import com.worthwise.protocol.message.PatchDocument;
 import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
+import com.worthwise.protocol.message.WriteResult.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,14 +67,41 @@ final class RestrictionOrderTest {
                     applyingLists.add(write.readers());
                 }
                 if (putVersion > 0) {
-                    assertThat(LogTables.decodeDocument(replica.state.readStoredRow(key))
-                                    .getReaders()
-                                    .getValuesList())
+                    assertThat(readReaders(key))
                             .as("the readers after %s of %s", write, writes)
                             .containsExactlyInAnyOrderElementsOf(intersectLists(applyingLists));
                 }
             }
         }
+    }
+
+    @Test
+    void repeatOfAPutIsAcknowledgedAfterReorderedRestrictions() {
+        ByteString key = Operations.createKey(0, "page");
+        WriteOperation put = createOperation(key, new Write(Kind.PUT, 5, List.of("*")));
+        replica.write(put);
+        replica.write(createOperation(key, new Write(Kind.RESTRICTION, 9, List.of("c", "b", "a"))));
+        replica.write(createOperation(key, new Write(Kind.RESTRICTION, 7, List.of("a", "b"))));
+
+        assertThat(replica.write(put).getOutcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void restrictionOfAnAbsentPageGrantsNoReader() {
+        ByteString key = Operations.createKey(0, "page");
+        replica.write(createOperation(key, new Write(Kind.RESTRICTION, 10, List.of("*", "guest"))));
+        WriteOperation.Builder put = createOperation(key, new Write(Kind.PUT, 5, List.of())).toBuilder();
+        put.getPutBuilder().clearReaders();
+
+        replica.write(put.build());
+
+        assertThat(readReaders(key)).containsExactly("*");
+    }
+
+    private List<String> readReaders(ByteString key) {
+        return LogTables.decodeDocument(replica.state.readStoredRow(key))
+                .getReaders()
+                .getValuesList();
     }
 
     /** A list with {@code *} allows everyone, so it counts only if all have it. */

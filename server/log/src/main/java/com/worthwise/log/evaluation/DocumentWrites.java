@@ -50,9 +50,15 @@ public final class DocumentWrites {
                 ? ReaderLimits.listLimitsAfter(operation, previous)
                 : previous.getReaderLimitsList();
         changesLimits = !limits.equals(previous.getReaderLimitsList());
-        // A document that was never put has no readers to narrow, so it gets those of the limit.
-        this.operation = operation.hasRestriction() && (!changesLimits || previous.hasReaders())
-                ? ReaderRestrictions.narrowPatch(operation, previous)
+        // A limit narrows the default readers of a document that was never put, which a put without readers keeps.
+        this.operation = operation.hasRestriction()
+                ? ReaderRestrictions.narrowPatch(
+                        operation,
+                        changesLimits && !previous.hasReaders()
+                                ? previous.toBuilder()
+                                        .setReaders(DEFAULT_READERS)
+                                        .build()
+                                : previous)
                 : ReaderLimits.limitWrite(operation, previous);
     }
 

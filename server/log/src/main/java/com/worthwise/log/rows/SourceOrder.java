@@ -66,7 +66,7 @@ public final class SourceOrder {
                 : operation.getPut().getReaders();
         if (setsField(operation, Field.READERS)
                 && (row.getReadersUnversioned() || getSourceVersion(row, Field.READERS) == operation.getSourceVersion())
-                && !readers.equals(row.getReaders())) {
+                && !hasEqualReaders(readers, row)) {
             return true;
         }
         if (!operation.hasPatch()) {
@@ -81,7 +81,13 @@ public final class SourceOrder {
                 || (patch.hasAttributes()
                         && Attributes.normalizeList(patch.getAttributes().getAttributesList())
                                 .equals(Attributes.normalizeList(header.getAttributesList())))
-                || (patch.hasReaders() && row.hasReaders() && patch.getReaders().equals(row.getReaders())));
+                || (patch.hasReaders() && row.hasReaders() && hasEqualReaders(patch.getReaders(), row)));
+    }
+
+    /** The order of narrowed readers depends on which restriction arrived first. */
+    private static boolean hasEqualReaders(StringList readers, DocumentRow row) {
+        return Set.copyOf(readers.getValuesList())
+                .equals(Set.copyOf(row.getReaders().getValuesList()));
     }
 
     /** Returns the first version of {@code operation} if it is a patch of only the readers that a later put has kept, or 0. */

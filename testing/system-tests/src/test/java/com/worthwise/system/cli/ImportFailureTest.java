@@ -296,6 +296,26 @@ final class ImportFailureTest {
         assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("hr");
     }
 
+    /** The record's readers are older than the stored ones, and its restriction is newer. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\"text\": \"one\", \"source_version\": 1", "\"deleted\": true"})
+    void refusedRecordAppliesTheListOfItsRestriction(String fields) throws IOException {
+        client.putDocument(
+                workspaceId,
+                "a",
+                DocumentWrite.ofText("five").withReaders(List.of("*")).withSourceVersion(5));
+        String restrictions = "10:{'restrictions':[[10,['ann','bob']]]}".replace("'", "\\\"");
+        String lines = """
+                {"export": "start"}
+                {"document_id": "a", %s, "readers": ["ann"], "field_sources": {"restrictions": "%s"}}
+                {"export": "end", "line_count": 1}
+                """.formatted(fields, restrictions);
+
+        importPath(Files.writeString(directory.resolve("in.jsonl"), lines));
+
+        assertThat(client.getDocument(workspaceId, "a").orElseThrow().readers()).containsExactly("ann", "bob");
+    }
+
     @Test
     void olderPutUndoesNoRestrictionOfARefusedLine() throws IOException {
         DocumentWrite publicPut = DocumentWrite.ofText("one").withReaders(List.of("*"));

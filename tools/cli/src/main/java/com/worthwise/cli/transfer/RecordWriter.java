@@ -162,6 +162,8 @@ final class RecordWriter {
                 entry.restrictedWhileWaiting = entry.getResult().status() == 429;
             }
             refusedReaders.restrictReaders(refused);
+            refusedReaders.repeatRestrictions(
+                    pending.stream().filter(this::needsExportedRestrictions).toList());
             boolean mayWait = outage.recordAttempt(pending.stream()
                             .noneMatch(entry -> entry.getResult().isAcknowledged())
                     && pending.stream()
@@ -251,11 +253,18 @@ final class RecordWriter {
         return (!entry.restrictionSent
                         || (entry.restrictedWhileWaiting && entry.getResult().status() != 429))
                 && (CONTENT_REFUSALS.contains(entry.getResult().status())
-                        || QUOTA_EXCEEDED.equals(entry.getResult().code())
-                        || (entry.getResult().status() == 409 && RefusedReaders.hasRestrictions(entry.document)))
+                        || QUOTA_EXCEEDED.equals(entry.getResult().code()))
                 && entry.record.document().readers() != null
                 && !isUnorderedCopy(entry)
                 && !precedesDeletion(entry);
+    }
+
+    /** Each has its own source version, so a repeat changes nothing. */
+    private boolean needsExportedRestrictions(PendingRecord entry) {
+        BatchResult result = entry.getResult();
+        return !options.overwrite()
+                && !precedesDeletion(entry)
+                && (result.status() == 409 || QUOTA_EXCEEDED.equals(result.code()));
     }
 
     /** The source versions of such a record have no order with the stored ones, so not even its readers may apply. */

@@ -23,8 +23,8 @@ final class RefusedReaders {
     private final ImportReport report;
     private final ImportOptions options;
 
-    /** @param isApplied the readers are narrowed, and {@code operation} only stores its source version */
-    private record Restriction(PendingRecord entry, WriteOperation operation, boolean isApplied) {}
+    /** @param isSilent a change is not reported, because it may only store the source version */
+    private record Restriction(PendingRecord entry, WriteOperation operation, boolean isSilent) {}
 
     RefusedReaders(WorthwiseClient client, ImportedWorkspaces workspaces, ImportReport report, ImportOptions options) {
         this.client = client;
@@ -38,10 +38,23 @@ final class RefusedReaders {
      * names, so an attempt without a response cannot apply after a later line, unless the page is deleted.
      */
     void restrictReaders(List<PendingRecord> entries) throws InterruptedException {
-        OutageTimer outage = new OutageTimer(options.retryTimeout());
-        List<Restriction> pending = entries.stream()
+        sendRestrictions(entries.stream()
                 .map(entry -> createRestriction(entry, Objects.requireNonNull(entry.document.readers())))
-                .toList();
+                .toList());
+    }
+
+    /** Repeats the restrictions that the exported pages remembered. They can be newer than a page that supersedes its record. */
+    void repeatRestrictions(List<PendingRecord> entries) throws InterruptedException {
+        sendRestrictions(entries.stream()
+                .flatMap(entry ->
+                        ExportedRestrictions.listOperations(entry.record.workspaceId(), entry.document).stream()
+                                .map(operation -> new Restriction(entry, operation, true)))
+                .toList());
+    }
+
+    private void sendRestrictions(List<Restriction> restrictions) throws InterruptedException {
+        OutageTimer outage = new OutageTimer(options.retryTimeout());
+        List<Restriction> pending = restrictions;
         while (!pending.isEmpty()) {
             List<BatchResult> results = client.writeBatch(
                     pending.stream().map(Restriction::operation).toList());
@@ -65,14 +78,8 @@ final class RefusedReaders {
                 entry,
                 document.sourceVersion() == null || options.overwrite()
                         ? operation
-                        : operation.withSourceVersion(getFieldSourceVersion(
-                                document, hasRestrictions(document) ? "restrictions" : "readers")),
+                        : operation.withSourceVersion(getFieldSourceVersion(document, "readers")),
                 false);
-    }
-
-    /** A restriction has a higher source version than the readers, so it can be newer than a page that supersedes the record. */
-    static boolean hasRestrictions(DocumentRecord document) {
-        return document.fieldSources() != null && document.fieldSources().containsKey("restrictions");
     }
 
     /** Returns the next attempt, or reports the outcome. */
@@ -97,13 +104,13 @@ final class RefusedReaders {
             // Invalid readers allow nobody. If that fails too, the ID is invalid, and no page has it.
             List<String> readers =
                     Objects.requireNonNull(restriction.operation().fields().readers());
-            return readers.isEmpty() || readers.contains("*")
+            return readers.isEmpty() || readers.contains("*") || restriction.isSilent()
                     ? Optional.empty()
                     : Optional.of(createRestriction(restriction.entry(), List.of()));
         }
         if (result.isAcknowledged() && !result.unchanged()) {
             workspaces.recordVersion(record.workspaceId(), result.version());
-            if (!restriction.isApplied()) {
+            if (!restriction.isSilent()) {
                 report.printNotice(record, "removed the stored page's readers that this line does not allow");
             }
         } else if (!result.isAcknowledged() && result.status() != 410) {
