@@ -10,6 +10,9 @@
 A stale change of such a replay is overdue only once the replay has ended. The metadata names the waiting workspaces in a set of 4,096 bits, so the next task starts at the first unrestricted record and defers the rest in the same way.
 With the tester's script, the first restriction took 20 s, in which the task read the 50,000 records, and five later ones 0.5 to 1.0 s.
 
+**What failed:** An independent tester (a model) showed two false reports of backward versions in the first version, on real processes. A new task applied its first batch and then skipped its successors, so that batch is now
+a reload. A replay did not count a successor that still waited. See `restartBehindARefusedMove*` and `deferredPutWithAWaitingSuccessor*`.
+
 **Test:** `SinkSimulationTest.rateLimitDelays*`, `manyRefusedPuts*`, `taskWithoutMemoryWaits*` and the seeded `deferredPages*`.
 
 **Cost:** Up to 0.7 KiB more metadata. A replay resends the workspace's later records too, which count against its rate. Before cluster version 5, a replayed put's readers hold until the replay reaches its successor, as after a restart.

@@ -8,7 +8,7 @@
 
 **Fix:** A row with `__deleted` takes its version plus 1, like any Debezium delete. A tombstone that follows a gap and another key fails the task, and the example's topic is not compacted.
 An independent tester (a model) then showed a missed tombstone that was the first record of a task, so the gap now counts from the committed offset.
-A compacted move between workspaces leaves only a gap, which the sink cannot tell from a transaction's marker or a filter.
+**Open:** A compacted move between workspaces, or a delete whose key was used again, leaves only a gap, which the sink cannot tell from a transaction's marker or a filter: `SinkTaskTest.compactedMove*`. Reading the topic's `cleanup.policy` would need a client of the sink's own, and was not built.
 
 **Test:** `SinkTaskTest.flattenedDeleteFollowsTheVersionOfItsRow` and `tombstoneWhoseDeleteWasCompactedFailsTheTask`.
 

@@ -53,7 +53,9 @@ CREATE PUBLICATION dbz_publication FOR TABLE pages;
 COMMIT;
 
 -- pg_restore gives the table another OID than this one, so that the source connector refuses it.
+BEGIN;
 DO $$ BEGIN EXECUTE format('COMMENT ON PUBLICATION dbz_publication IS %L', 'pages'::regclass::oid); END $$;
+COMMIT;
 
 -- The slot retains every later change until Debezium has published it.
 SELECT pg_create_logical_replication_slot('debezium', 'pgoutput');

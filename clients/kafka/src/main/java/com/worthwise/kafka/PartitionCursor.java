@@ -149,7 +149,7 @@ final class PartitionCursor {
         }
     }
 
-    /** Moves past the records before {@code offset}, which an earlier task has finished or restricted, if there are many. */
+    /** Moves past the records before {@code offset}, which an earlier task has finished, if there are many. */
     void skipRecords(long offset) {
         if (isReading() && offset - nextOffset >= MIN_SKIP_COUNT) {
             nextOffset = offset;
@@ -157,6 +157,14 @@ final class PartitionCursor {
             previousKey = null;
             seekOffset(offset);
         }
+    }
+
+    /** Makes the first batch a reload, after which the new records start at {@code offset}. */
+    void startBehind(long offset) {
+        mode = Mode.RELOADING;
+        nextOffset = offset;
+        previousOffset = offset - 1;
+        reloadStartMillis = Long.MIN_VALUE;
     }
 
     /** Sends the next probe if it is due. {@link #hasEnded} becomes true after {@code timeoutMillis} without a new record. */

@@ -303,12 +303,21 @@ final class PendingChanges {
         return queues.values().stream().anyMatch(queue -> !queue.evicted.isEmpty() && hasCapacity(queue));
     }
 
+    /** Returns the pending change that has the record of {@code change}, or null. */
+    @Nullable
+    PendingChange findRecord(PageChange change) {
+        PendingChange pending = changesByKey.get(PendingChange.Key.fromChange(change));
+        return pending != null
+                        && pending.offset == change.getOffset()
+                        && pending.partition.equals(change.getPartition())
+                ? pending
+                : null;
+    }
+
     /** Takes {@code change}, which has been read again. Returns true if it was deferred, and must now be applied like a new one. */
     boolean reloadChange(PageChange change) {
-        PendingChange pending = changesByKey.get(PendingChange.Key.fromChange(change));
-        if (pending == null
-                || pending.offset != change.getOffset()
-                || !pending.partition.equals(change.getPartition())) {
+        PendingChange pending = findRecord(change);
+        if (pending == null) {
             RetryQueue queue = queues.get(new RetryQueue.Key(change.page().workspaceId(), true));
             return getDeferredRecords(change.getPartition())
                     .acceptChange(change, !isFull() && (queue == null || hasCapacity(queue)));

@@ -104,6 +104,14 @@ final class ReplayTracker {
         }
     }
 
+    /** Records a pending change that was read again. It is the successor only of a stale change before it. */
+    void recordReloadedChange(PageChange change) {
+        StaleChange stale = staleChanges.get(change.page());
+        if (stale != null && stale.firstOffset() < change.getOffset()) {
+            recordChange(change);
+        }
+    }
+
     /** Records a change whose page has the higher {@code storedVersion}. */
     void recordStaleChange(PageChange change, long storedVersion) {
         Commit latest = recentCommits.get(change.page());

@@ -272,6 +272,7 @@ final class SinkSession {
         Map<TopicPartition, Long> firstOffsets = new HashMap<>();
         Map<TopicPartition, Long> lastOffsets = new HashMap<>();
         List<PageChange> changes = new ArrayList<>();
+        List<PageChange> reloadedChanges = new ArrayList<>();
         List<String> unidentifiedRecords = new ArrayList<>();
         Map<String, Integer> partitionCounts = new HashMap<>();
         for (SinkRecord record : records) {
@@ -299,6 +300,8 @@ final class SinkSession {
                     for (PageChange change : mapper.mapRecord(record, isOnlyPartition)) {
                         if (isNew || pending.reloadChange(change)) {
                             changes.add(change);
+                        } else if (pending.findRecord(change) != null) {
+                            reloadedChanges.add(change);
                         }
                     }
                 }
@@ -307,6 +310,7 @@ final class SinkSession {
             }
         }
         Optional<String> outage = feed.applyChanges(changes);
+        reloadedChanges.forEach(replays::recordReloadedChange);
         // Skipping such a record could leave its page public, so it stops the task even with a dead letter queue.
         if (!unidentifiedRecords.isEmpty()) {
             throw new ConnectException("cannot identify the page of " + unidentifiedRecords.getFirst());
@@ -334,8 +338,8 @@ final class SinkSession {
         retention.checkGap(partition, offset);
         committedOffsetsByPartition.remove(partition);
         long expectedOffset = Objects.requireNonNullElse(expectedOffsetsByPartition.remove(partition), offset);
-        PartitionCursor cursor = cursors.computeIfAbsent(
-                partition, _ -> new PartitionCursor(partition, context, expectedOffset, offset));
+        PartitionCursor cursor =
+                cursors.computeIfAbsent(partition, _ -> createCursor(partition, expectedOffset, offset));
         long seekOffset = cursor.findSeekOffset().orElse(offset);
         if (seekOffset < offset) {
             int changeCount = pending.removeChanges(entry -> entry.change == null
@@ -352,7 +356,8 @@ final class SinkSession {
     }
 
     private void positionConsumer() {
-        cursors.forEach(this::skipInheritedRecords);
+        cursors.forEach((partition, cursor) -> cursor.skipRecords(
+                getInheritedMetadata(partition).finishedRanges().skipRanges(cursor.getNextOffset())));
         boolean canReload = pending.canReloadChanges();
         cursors.forEach((partition, cursor) -> {
             DeferredRecords deferred = pending.getDeferredRecords(partition);
@@ -392,18 +397,18 @@ final class SinkSession {
         }
     }
 
-    /** Moves past the finished records. If many others follow whose pages are restricted, it defers those too. */
-    private void skipInheritedRecords(TopicPartition partition, PartitionCursor cursor) {
+    /** Starts behind the restricted records if many of them are in no finished range, and defers those that wait. */
+    private PartitionCursor createCursor(TopicPartition partition, long expectedOffset, long firstOffset) {
+        PartitionCursor cursor = new PartitionCursor(partition, context, expectedOffset, firstOffset);
         OffsetMetadata inherited = getInheritedMetadata(partition);
-        long unlistedOffset =
-                Math.max(cursor.getNextOffset(), inherited.finishedRanges().getEndOffset());
-        if (cursor.isReading() && inherited.restrictedOffset() - unlistedOffset >= PartitionCursor.MIN_SKIP_COUNT) {
-            pending.getDeferredRecords(partition)
-                    .addWorkspaces(inherited.waitingWorkspaces(), cursor.getNextOffset(), inherited.restrictedOffset());
-            cursor.skipRecords(inherited.restrictedOffset());
-        } else {
-            cursor.skipRecords(inherited.finishedRanges().skipRanges(cursor.getNextOffset()));
+        long unlistedOffset = Math.max(firstOffset, inherited.finishedRanges().getEndOffset());
+        if (inherited.restrictedOffset() - unlistedOffset >= PartitionCursor.MIN_SKIP_COUNT) {
+            DeferredRecords deferred = pending.getDeferredRecords(partition);
+            deferred.addWorkspaces(inherited.waitingWorkspaces(), firstOffset, inherited.restrictedOffset());
+            deferred.startReload(firstOffset);
+            cursor.startBehind(inherited.restrictedOffset());
         }
+        return cursor;
     }
 
     /** A quota need never end, and the deletes that would free it are among the unread records. */

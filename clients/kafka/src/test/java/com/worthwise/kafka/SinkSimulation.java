@@ -90,6 +90,8 @@ final class SinkSimulation implements AutoCloseable {
     private long versionStep = 2;
     private long nowMillis = 1_000_000;
     private long lastVersion = 1;
+    private boolean omitsSourceTimes;
+    private String oversizedId;
     private long refusalMillis;
     private long totalRefusalMillis;
 
@@ -144,6 +146,16 @@ final class SinkSimulation implements AutoCloseable {
         Map<String, Object> after = new HashMap<>(row);
         after.put("text", Row.UNAVAILABLE_VALUE);
         publishEvent(id, "u", Map.of("id", id, "workspace", row.get("workspace")), after);
+    }
+
+    /** The sink then remembers no commit of a page, as after many changes of others. */
+    void omitSourceTimes() {
+        omitsSourceTimes = true;
+    }
+
+    /** Sets the one document ID whose puts get {@link Fault#QUOTA} in every workspace, or null. */
+    void setOversizedId(String documentId) {
+        oversizedId = documentId;
     }
 
     void useConsecutiveVersions() {
@@ -311,6 +323,9 @@ final class SinkSimulation implements AutoCloseable {
 
     private void publishEvent(int id, String operation, Map<String, Object> before, Map<String, Object> after) {
         Map<String, Object> value = new HashMap<>(Map.of("op", operation, "source", Map.of("ts_ms", ++nowMillis)));
+        if (omitsSourceTimes) {
+            value.remove("source");
+        }
         value.put("before", before);
         value.put("after", after);
         events.add(new Event(id, value));
@@ -328,7 +343,7 @@ final class SinkSimulation implements AutoCloseable {
                 null,
                 event.value(),
                 records.size(),
-                nowMillis,
+                omitsSourceTimes ? null : nowMillis,
                 TimestampType.CREATE_TIME));
     }
 
@@ -375,6 +390,9 @@ final class SinkSimulation implements AutoCloseable {
     private Fault selectFault(WriteOperation operation) {
         Fault fault = faultsByWorkspaceId.getOrDefault(operation.workspaceId(), Fault.NONE);
         boolean isPut = operation.op().equals("put");
+        if (isPut && operation.documentId().equals(oversizedId)) {
+            return Fault.QUOTA;
+        }
         boolean applies = switch (fault) {
             case QUOTA -> isPut;
             case RATE_LIMIT ->

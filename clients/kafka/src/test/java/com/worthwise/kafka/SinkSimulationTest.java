@@ -457,6 +457,27 @@ class SinkSimulationTest {
         }
     }
 
+    @Test
+    void restartBehindARefusedMoveMeetsNoRecordWithoutItsSuccessor() {
+        try (SinkSimulation run = startRun(24, AMPLE_BYTES)) {
+            run.setFault(0, Fault.QUOTA);
+            run.putRow(0, 2, PUBLIC);
+            run.putRow(0, 0, PUBLIC);
+            run.putRow(4, 1, ANN);
+            run.putRow(8, 1, ANN);
+            IntStream.range(0, 1100).forEach(_ -> run.repeatEvents(1));
+            run.putRow(4, 1, PUBLIC);
+            run.pollWorkers(400);
+            run.getWorker(0).commitOffsets();
+
+            run.crashWorker(0);
+            run.pollWorkers(1000);
+
+            run.assertPagesEqualRows(1, 2);
+            assertCatchesUp(run, 400);
+        }
+    }
+
     /** Commits a partition in which row 4 follows each refused put, and then has {@code repeatCount} more records. */
     private static void writeBehindRefusedPuts(SinkSimulation run, int putCount, int repeatCount) {
         run.setFault(0, Fault.QUOTA);
@@ -548,6 +569,25 @@ class SinkSimulationTest {
             run.assertPagesAreRestricted(0);
             run.assertPagesEqualRows(1);
             assertCatchesUp(run, 3000);
+        }
+    }
+
+    @Test
+    void deferredPutWithAWaitingSuccessorIsNoBackwardVersion() {
+        try (SinkSimulation run = startRun(25, SCARCE_BYTES)) {
+            run.omitSourceTimes();
+            run.setFault(0, Fault.QUOTA);
+            run.setOversizedId("200");
+            IntStream.range(0, 60).forEach(index -> run.putRow(4 * index, 0, ANN));
+            run.pollWorkers(40);
+            run.putRow(200, 0, ANN);
+            run.pollWorkers(40);
+
+            run.setFault(0, Fault.NONE);
+            run.pollWorkers(1500);
+
+            run.setOversizedId(null);
+            assertCatchesUp(run, 400);
         }
     }
 

@@ -2,6 +2,7 @@ package com.worthwise.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.worthwise.client.WorthwiseClient;
 import com.worthwise.client.model.BatchResult;
@@ -13,6 +14,7 @@ import com.worthwise.launcher.ClusterSpec;
 import com.worthwise.launcher.FakeEmbedderControl;
 import com.worthwise.launcher.Polling;
 import com.worthwise.launcher.TemporaryCluster;
+import com.worthwise.simulator.KnownFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that this test drives as a worker would, against a real cluster. */
 class SinkTaskTest {
@@ -373,6 +376,22 @@ class SinkTaskTest {
 
         assertThatThrownBy(() -> putRecords(List.of(createRecord(Map.of("id", 7), null))))
                 .hasMessageContaining("must not be compacted");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The gap equals that of a transaction's marker or of a filtered record",
+            withExceptions = KnownFailure.class)
+    void compactedMoveLeavesNoFormerPage() {
+        putRows(createRow(1, PUBLIC));
+        nextOffset++;
+        Map<String, Object> moved = replaceField(createRow(3, PUBLIC), "workspace", workspaceId + "2");
+
+        Throwable failure =
+                catchThrowable(() -> putRecords(List.of(createEvent("u", moved, replaceField(moved, "version", 5L)))));
+
+        boolean isDeleted = client.getDocument(workspaceId, "7").isEmpty();
+        KnownFailure.runAssertion(() -> assertThat(failure != null || isDeleted).isTrue());
     }
 
     @Test
