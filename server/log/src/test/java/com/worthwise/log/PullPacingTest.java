@@ -30,7 +30,9 @@ final class PullPacingTest {
     private long version;
 
     @Test
-    @ExpectedToFail(withExceptions = KnownFailure.class)
+    @ExpectedToFail(
+            value = "only the best replica's pending chunks pace an import",
+            withExceptions = KnownFailure.class)
     void followerThatPullsMoreSlowlyThanAnImportStaysNearItsOwner() {
         long missingCount = 0;
         for (int round = 0; round < ROUND_COUNT; round++) {
