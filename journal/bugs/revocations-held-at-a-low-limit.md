@@ -13,7 +13,8 @@ made it look like a flood, which is held at one request.
 
 With the final target, beside another cluster on the same cores, the script with 500 readers still had a p99 of 24 s, and 2.3% got 429. With writes of 330 ms, an independent tester (a model) saw a burst wait for up to 11 s.
 
-A new flow of writes now starts from its partition's base latency, with a limit in proportion. In the model, that burst's p99 fell from 4.1 s to 0.4. It does not help if the partition had no recent writes at that gateway, or becomes slow with the burst.
+A new flow of writes now starts from its partition's base latency, with a limit in proportion. In the model, that burst's p99 fell from 4.1 s to 0.4. It does not help if the partition had no recent writes at that gateway, or becomes slow with the burst (`burstAtAnIdle*`, expected to fail).
+**That tester's script still shows the bug:** its burst was taken for a flood, and waited for up to 5.0 s in one run. Its few other writes probably give the partition no base latency.
 A higher first limit for all revocations would help there too, but by calculation fails `floodStartsLittleWork*`. The wait above the capacity remains (`floodOfRestrictions*`, expected to fail).
 
 **Failed attempt.** A target of 400 ms served no more of those. It let four times as many parsed requests hold memory, so more got 429.

@@ -350,6 +350,18 @@ class AdmissionControlTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the partition has no base latency yet", withExceptions = KnownFailure.class)
+    void burstAtAnIdlePartitionWithSlowDisksDoesNotWait() {
+        extraLatencyNanos = 300 * MILLI;
+        startLoad(1600, 20, _ -> new Request("large", 0, RequestKind.RESTRICTION, WRITE_WORK_NANOS / 4));
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(outcomes).hasSizeGreaterThan(30_000).allMatch(Outcome::served);
+        KnownFailure.runAssertion(() -> assertThat(computePercentile(select(0, 10, RequestKind.RESTRICTION), 99))
+                .isLessThan(2000));
+    }
+
+    @Test
     void pauseOfTwoSecondsRefusesNothing() {
         startLoad(CAPACITY / 2, 30, this::createRequest);
         simulation.runFor(Duration.ofSeconds(10));
