@@ -19,6 +19,7 @@ been shown are in the [README](../README.md#known-issues).
 - If the log cannot be scanned for 30 s right after a forced recovery, the stores' reset may still [erase a page's only text](bugs/store-reset-erases-only-text.md).
 - With a silent text shard, hybrid searches with `max_hits_per_document=1` and a timeout of 200 ms took 268 ms, and 203 ms before such a shard was asked again.
 - With a delay of 150 s, an overload, splits and a second node that kept being killed, a restarted node's erasure was 59 s overdue. It named a partition without a leader, which the manual excepts. But it kept naming that partition while its retry waited or ran, and the pass took 180 s, so the CPU may have been the cause.
+- With a delay of 30 s and a throttled copy, an emptied node's write-ahead log once had a title 43 s after its delete, just after its catch-up. That was not repeated.
 - Repeated outages with status 500 may count as crashes of a harmless workspace, if another node embeds the first failed chunk.
 - A last text replica with permanent EIO, and one damaged text in the log, may leave the whole shard unavailable. By reading, that is the
   [intended wait](bugs/io-errors-delete-last-text-copy.md), and the node logs its cause.

@@ -67,6 +67,9 @@ never ended. A repair would have left its shard with one replica. The runs below
 A log replica moved as files in the last tenth of a delay of 360 s. Its sources had the default delay, which stood for a chain of about 170 earlier moves that was not run. Before the fix, the deleted text was still on the
 target when the move ended, and for 5 s more. After it, the text was gone 1 s before that end. Two earlier pairs of runs, whose start was not aligned with the wall clock's 24ths, showed no difference.
 
+**An emptied voter.** An independent tester of the fix (a model) found that its copy never started again, because the position that it had lost counted as data. The restart keeps that position, so it no longer counts.
+With a delay of 30 s, the tester's script saw a deleted title for 54 s before, and for 23 s after. The last case of `copyOfRowsThatSpans*` fails without it.
+
 **Cost.** A slow copy is made up to five times. A log move can take one more heartbeat.
 Both new fields and the row exist only from cluster version 5.
 

@@ -497,7 +497,9 @@ final class LocalReplica<S extends StateMachine> implements RaftGroup {
 
     @Override
     public void restartFirstCopy(String reason) {
-        if (!mayHoldData() && !Objects.requireNonNull(state).isEmpty()) {
+        // The reopened replica has the same log, and so keeps the position that an emptied voter has lost.
+        ReplicaState current = Objects.requireNonNull(state);
+        if (context.getContent().isEmpty() && damagedState == null && !current.isEmpty() && !current.hasApplied(1)) {
             closeReplica(reason, () -> owner.reopenEmpty(this, reason));
         }
     }

@@ -96,8 +96,9 @@ class ErasureSimulationTest {
 
     /** The copy takes several times the delay. The pages are edited after it has started again, and has received some of them. */
     @ParameterizedTest
-    @CsvSource({"text,64,40", "log,1KiB,1000"})
-    void copyOfRowsThatSpansTwoDeadlinesMeetsTheSecond(String role, String bytesPerSecond, int pageCount) {
+    @CsvSource({"text,64,40,false", "log,1KiB,1000,false", "log,1KiB,1000,true"})
+    void copyOfRowsThatSpansTwoDeadlinesMeetsTheSecond(
+            String role, String bytesPerSecond, int pageCount, boolean emptiesNode) {
         api = new SimulatedApi(
                 1,
                 Map.of(
@@ -108,9 +109,15 @@ class ErasureSimulationTest {
                         "log.initial_partition_count", "1"));
         putPages(pageCount, SECRET);
         compactCluster();
-        String targetName = api.cluster.addNode(role);
-        api.simulation.runFor(Duration.ofSeconds(2));
-        api.client.sendRequest("POST", "/v1/admin/drains", Map.of("node", role + "-1"));
+        String targetName = emptiesNode ? role + "-1" : api.cluster.addNode(role);
+        if (emptiesNode) {
+            api.cluster.killNode(targetName);
+            api.cluster.emptyDisk(targetName);
+            api.cluster.startNode(targetName);
+        } else {
+            api.simulation.runFor(Duration.ofSeconds(2));
+            api.client.sendRequest("POST", "/v1/admin/drains", Map.of("node", role + "-1"));
+        }
         api.simulation.runFor(Duration.ofSeconds(MAX_DELAY_SECONDS + 20));
         api.simulation.runUntil("the copy has the secret", Duration.ofMinutes(5), () -> holdsSecret(targetName));
 
