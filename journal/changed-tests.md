@@ -490,20 +490,9 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AdmissionControlTest.overloadThatMakesEveryWorkspaceBusy*` | Its case of 24 workspaces is expected to fail, with unchanged limits | It had passed only because of [another bug](bugs/slow-requests-in-an-overload.md#open), by its author. **Weaker**, by a second reader (a model): the old test was right, and the system fails it. Both assertions are inside the expected failure, so nothing guards the throughput or the latency of 24 workspaces. The case of 60 is unchanged, as `overloadFromSixtyWorkspaces*` |
 | `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*` | In `0d5065dd`, its p99 limit went from 5 s to 2 s for 150 ms of added latency, and to 6 s for 300 ms. A new case allows 8 s for 500 ms | **Weaker** for 300 ms, by a second reader (a model): neither the commit nor [the bug's entry](bugs/revocations-held-at-a-low-limit.md) shows that 5 s was wrong. Stricter for 150 ms. Every restriction must still be served |
 | `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names. A second reader (a model) found it as strict |
-| `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. Second reader: pending |
-| `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. Second reader: pending |
-| `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. Second reader: pending |
-| `BackupOwnershipSimulationTest.flushHasTheVectorsOfAVersion*` | The bucket lacks its data objects during the forced recovery | The recovery would otherwise [take the later version from the backup](bugs/recovery-ignores-newer-backup.md), and bring no version back. The assertions are unchanged. Second reader: pending |
-| `BackupCluster.electControllerLeader`, a helper of three tests | It writes its entry at the leader instead of through a gateway | The gateway waited for the isolated voters until they were fenced, so some nodes could never be elected. The assertions are unchanged. Second reader: pending |
-| `SinkTaskTest.recreatedTopicIsReadFromItsStart` | `SinkSimulationTest.recreatedTopicFails*` replaces it | It required [the bug](bugs/sink-misses-recreated-topic.md). The new one also reads the topic from its start, once the offset is set. Second reader: pending |
-| `SinkSimulationTest.taskWithoutMemoryWaits*` | At the quota it requires restricted pages, no delay of another workspace and equal pages afterwards, instead of a failure | The task [no longer needs to fail](bugs/sink-memory-full-of-refused-puts.md). `taskWhoseMemoryIsFullOfPatches*` keeps the former assertion. Second reader: pending |
-| `SinkSimulationTest.expiryIsNoticed*`, `RetentionCheckTest` | The first is now two cases of `expiryOfUnreadRecords*`. The second reads the offset instead of its metadata | The same seeds and polls, and those cases also check the named offset. Second reader: pending |
-| `AnalysisTest`, three cases, and `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` | No longer expected to fail, with the same inputs and assertions, and further inputs | What remains of the long title and of the kill has a new test that is expected to fail. Second reader: pending |
-| `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. Second reader: pending |
-| `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. Second reader: pending |
-| `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*`, `overloadThatMakesEveryWorkspaceBusy*`, `burstOfRestrictionsOnSlowDisks*`, `burstOfPutsOnSlowDisks*` | The first has its limit of 5 s again. The next two are no longer expected to fail, and the second includes the former `overloadFromSixtyWorkspaces*`. The last covers the burst's first 10 s too | The workloads and seeds are the same. Second reader: pending |
-| `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. Second reader: pending |
-| `QueryEmbedderLoadTest.floodAtARateLimitedEmbedder*` | It again requires over 400 served queries of the flood in the first 20 s | `9a413015` had kept that rate only as the mean of 70 s. Its assertion on the others was stricter than the former one. Second reader: pending |
+| `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*`, `overloadThatMakesEveryWorkspaceBusy*`, `burstOfRestrictionsOnSlowDisks*`, `burstOfPutsOnSlowDisks*` | The first has its limit of 5 s again. The next two are no longer expected to fail, and the second includes the former `overloadFromSixtyWorkspaces*`. The last covers the burst's first 10 s too | The workloads and seeds are the same. A second reader (a model) read the diff. Stricter: 24 workspaces have both assertions again |
+| `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. A second reader (a model) read the diff. As strict for an import. No case has its former small batches, which nothing paces |
+| `QueryEmbedderLoadTest.floodAtARateLimitedEmbedder*` | It again requires over 400 served queries of the flood in the first 20 s | `9a413015` had kept that rate only as the mean of 70 s. Its assertion on the others was stricter than the former one. A second reader (a model) read the diff. Stricter: it only adds an assertion |
 | `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. A second reader (a model) read the diff. As strict. The test itself passes the time from replica to replica, so only that simulation shows that a real one inherits it |
 | `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. A second reader (a model) read the diff. Stricter for the example's pipeline. **Weaker** for the sink alone: with another source of records, it still misses both cases, and no test shows that any more |
 | `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. A second reader (a model) read the diff. The old test was wrong. The new one is stricter: two restrictions, three later writes and four kinds of restore |
@@ -516,5 +505,5 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. A second reader (a model) read the diff. Stricter |
 | `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. A second reader (a model) read the diff. As strict for the basic analysis. Neither covers the extended one, which a finalized cluster uses |
 | The log's `TestReplica.dumpRows` | It omits the new flag `has_lost_rows`, which [only starts a scan](bugs/verify-passes-beside-damaged-pages.md) and is local to a replica | As strict, by its author: exactly one new key is exempt. Second reader: pending |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | No further change. The release's own test was run on the release's code with the seeds 1 to 4 | It fails there with two of them, so 27 MiB without a merge held only for its seed. Today it fails with three, the original seed included, on the same bound of cached vectors. The assertions are the release's. Second reader: pending |
-| `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline` | The target joins after 40 s instead of 45 s | The move begins 5 s later, and the jitter can start the source's pass after 50 s. Another schedule did that, and the test failed its own check that the copy has the removed text. The copy now always precedes that pass. The assertions and the deadline are the same. Second reader: pending |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | No further change. The release's own test was run on the release's code with the seeds 1 to 4 | It fails there with two of them, so 27 MiB without a merge held only for its seed. Today it fails with three, the original seed included, on the same bound of cached vectors. The assertions are the release's. A second reader (a model) read the diff. The test is unchanged, and the reader did not repeat those runs. Three failing seeds against two do not exclude a slightly larger index |
+| `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline` | The target joins after 40 s instead of 45 s | The move begins 5 s later, and the jitter can start the source's pass after 50 s. Another schedule did that, and the test failed its own check that the copy has the removed text. The copy now always precedes that pass. The assertions and the deadline are the same. A second reader (a model) read the diff. As strict: only the setup moved, and the test checks that its trigger occurred |
