@@ -44,6 +44,18 @@ Would the later fixes hold there, also beside a lost zone? `c08f2455` ran on new
 
 So the latency limits are still missed. They were missed without an overload too, so these runs cannot separate the admission's share from that of the hosts.
 
+`af5191cf` repeated them on hosts that withheld 0 to 4%, with generators that [keep their connections](bugs/slow-requests-in-an-overload.md). Hosts and build changed together, so the gain cannot be attributed. Each is one run, in this order.
+
+| Edits/s offered; seconds | Fault | Served | Served search p50, p99 in ms | Refusal p99 in ms | Other results |
+|---|---|---|---|---|---|
+| 9,000; 120 | | 9,001 | 25, 69 | | No error. No erasure pass ran |
+| 27,000; 300 | | 20,217 | 85, **343** | **159** | Erasure rewrote 52 MB/s |
+| 6,000; 170 | A zone is cut off for 60 s | | 25, 89 | | At the other zones' gateways, no search and 187 writes failed. 1.0 s of searches were degraded, and 0.4 s of writes |
+| 45,000; 300 | | 18,047 | 61, 175 | 82 | Erasure rewrote 5 MB/s |
+
+In both overloads every error was a 429, no node was marked `down`, and `status` was healthy after the run's recall was measured. The capacity lies between 9,000 and about 20,000, and was not searched for.
+An overload with a lost zone was not repeated. Each generator compared only one search of each class, and two such means were **0.90** and **0.925**, against 0.95. That is too few to judge recall.
+
 ## Options
 
 | Option | Outcome |

@@ -10,7 +10,7 @@ One machine has disk for about 15 million chunks, so these need separate machine
 4. With the planner's fix from the run of a billion, what breaks at the full count of 2.5 billion?
 5. Does `hot-split` pass once imports yield to searches, and do the formats of cluster version 5 survive real power losses? One machine cannot drop unsynced writes.
 
-**No run lost a write or gave a wrong answer. `delete-during-backlog` and `pause-and-replay` pass. `hot-split` misses its latency limit, and so does the main job at both sizes.** The runs found three bugs.
+**No run lost a write or gave a wrong answer. `delete-during-backlog` and `pause-and-replay` pass. `hot-split` misses its latency limit, and so does the main job at both sizes.** The runs found six bugs.
 
 The machines were virtual, with 24 GB of free disk and a tunnelled network. Their hosts withheld 1 to 58% of the CPU, which every latency below includes. Each column is one run.
 
@@ -23,20 +23,22 @@ A vector node was killed from outside while it was the source of the second roun
 benchmarks/large-workspace $HOST $DIRECTORY hot-split --scale 1 --write-rate 2000 --paragraph-bytes 240 --external-faults --seed 5101
 ```
 
-| | `2d9effa4` | `a1060369` |
-|---|---|---|
-| Chunks | 61.2 million | 61.0 million |
-| Seconds of the four rounds of splits | 86; 272; 413; 570 | 61; 180; 231; 404 |
-| Checked writes a second; failed ones | 2,000; 0 | 2,000; 0 |
-| Refused and resent pages of the import, of 7.5 million | **1,006** | **1,150** |
-| Search p99 during splits in ms; the limit is 200 | **432** | **372** |
-| Searches: complete, `partial`, 429, 503 | 502,920; 18,428; 7,702; 213 | 371,345; 14,102; 15,736; 513 |
-| Exact searches of untouched pages, all equal | 1,072 | 734 |
-| Recall at 10 and at 100 | 0.977; 0.981 | 0.977; 0.984 |
-| Differences in `verify`, of 7.8 million pages | 0 | 0 |
+| | `2d9effa4` | `a1060369` | `8e47e0d9`, with eight text machines, and hosts that withheld 0 to 4% |
+|---|---|---|---|
+| Chunks | 61.2 million | 61.0 million | 61.2 million |
+| Seconds of the four rounds of splits | 86; 272; 413; 570 | 61; 180; 231; 404 | 54; 148; 181; 374 |
+| Checked writes a second; failed ones | 2,000; 0 | 2,000; 0 | 2,001; 0 |
+| Refused and resent pages of the import, of 7.5 million | **1,006** | **1,150** | 0 |
+| Search p99 during splits in ms; the limit is 200 | **432** | **372** | **219** |
+| Searches: complete, `partial`, 429, 503 | 502,920; 18,428; 7,702; 213 | 371,345; 14,102; 15,736; 513 | 515,204; 2,435; 317; 143 |
+| Exact searches of untouched pages, all equal | 1,072 | 734 | 681 |
+| Recall at 10 and at 100 | 0.977; 0.981 | 0.977; 0.984 | 0.977; 0.980 |
+| Differences in `verify`, of 7.8 million pages | 0 | 0 | 0 |
 
-- Without `--external-faults`, the import's refusals would be a second violation.
-- Erasure was on, but at its default of 24 hours no node completed a pass. In the first run, a replica of 8.7 million chunks lacked the disk space for its erasure after the traffic, and was copied again.
+- In the third run, the import yields to searches. The slow intervals during splits were mostly those of the last round, and were not traced.
+- The first run's logs had 70 exceptions of keyword scans, which we overlooked at first. They showed [a bug that gave wrong scores](bugs/long-query-scans-released-page.md).
+- Without `--external-faults`, the first two imports' refusals would be a second violation.
+- Erasure was on, but at its default of 24 hours no node completed a pass. In the first and the third run, a replica lacked the disk space for its erasure after the traffic, and was deleted to be copied again.
 - In the first run, a split set off moves that made the next one wait for up to five minutes. The second run has [the planner's fix](bugs/split-is-followed-by-many-moves.md).
 - Nearly all 429s fell into the first two minutes, while one vector shard on two machines took the import and 250 searches a second. [The import was not slowed first](bugs/import-starves-searches.md).
 - Most `partial` responses came during the import. In one sample of 20 s, most vector machines were half idle, and the most refused reads belonged to a machine that lost 51% to its host and to its peer. Idle hosts are needed to separate the import's effect from theirs.
@@ -93,9 +95,28 @@ Three figures in a cell are the median machine, the one at 90% and the last. The
 | Failed writes; violations | 2,968; 0 | 112; 0 | |
 | `verify` afterwards: seconds; differences | 606; 0 | 1,277; 0 | |
 
-- **At a billion, the index of two shards of 10.5 million chunks did not fit the heap, and [the planner did not know](bugs/planner-ignores-the-heap-of-indexes.md).** Their nodes scanned 4.8 million sign codes for a search, and most searches of that workspace were `partial`. `c08f2455` reports that share. This run was not repeated, and the workspace's slow edits were not traced.
+- **At a billion, the index of two shards of 10.5 million chunks did not fit the heap, and [the planner did not know](bugs/planner-ignores-the-heap-of-indexes.md).** Their nodes scanned 4.8 million sign codes for a search, and most searches of that workspace were `partial`. `c08f2455` reports that share. The workspace's slow edits were not traced.
 - At 252 million, leaders were elected within a second, and every replica was replaced after 149 s. The writes degraded 10 s after the loss, when the remaining node of a shard of the largest workspace was found slow.
 - `verify` has a long tail: a third of its time at a billion went to the last ten key ranges.
+
+### A billion again
+
+`adc8cdb8` repeated the load on 66 new machines, and ran the main job twice, without a lost machine or `verify`. No answer was wrong. The import took 1,227 s, at 112 µs for a chunk.
+
+| | Three minutes after the import; 180 s | Ten minutes later; 300 s |
+|---|---|---|
+| Edits/s served; server µs for an edit | 24,991; 4,296 | 24,999; 5,987 |
+| Disk reads; KB read; KB written | 3.9; 50; 26 | 11.4; 161; 101 |
+| Search p50, p99 in ms | 29, **492** | 39, **729** |
+| p99 up to 200 chunks; above 100,000 | 133; **940** | **219**; **1,329** |
+| Ack p50, p99 in ms; ack to searchable p99 in s | 54, **1,178**; 2.4 | 77, **957**; 2.2 |
+| Errors, nearly all `partial` searches | **0.38%** | **0.69%** |
+| % of the cores: user; system; waiting for the disk; for the host; idle | 32; 26; 2; 4; 36 | Not measured |
+| Cores that a node used; threads waiting for a core; % that the host withheld | 1.4, 2.4, 2.7; 2, 4, 7; 2, 8, 58 | Not measured |
+
+- The planner's fix held: ten splits began because indexes exceeded a node's memory, and no node refused an index during either run.
+- The last machines had the largest workspace's vector shards, and were 6 to 10% idle. Each of its searches asks all of those shards.
+- In the second run the nodes rewrote log rows, texts and segments, which tripled the I/O. No erasure was due, and the cause was not traced.
 
 ## The full count
 
