@@ -10,7 +10,7 @@ One machine has disk for about 15 million chunks, so these need separate machine
 4. With the planner's fix from the run of a billion, what breaks at the full count of 2.5 billion?
 5. Does `hot-split` pass once imports yield to searches, and do the formats of cluster version 5 survive real power losses? One machine cannot drop unsynced writes.
 
-**No run lost a write or gave a wrong answer. `delete-during-backlog` and `pause-and-replay` pass. `hot-split` misses its latency limit, and so does the main job at both sizes.** The runs found six bugs.
+**No check found a lost write or a wrong answer. `delete-during-backlog` and `pause-and-replay` pass. `hot-split` misses its latency limit, and so does the main job at both sizes.** The runs found six bugs.
 
 The machines were virtual, with 24 GB of free disk and a tunnelled network. Their hosts withheld 1 to 58% of the CPU, which every latency below includes. Each column is one run.
 

@@ -36,6 +36,7 @@ been shown are in the [README](../README.md#known-issues).
 
 - The child that survived an earlier release's recovery, the flush before a forced recovery, and a saved directory with overlapping ranges.
 - A crash in a forced recovery's WAL write, the order of two recoveries with wrong clocks, the repair of texts before a store's reset, and the hints of late entries.
+- The witness's later rules for a forced recovery, under network cuts. By reading, a refused recovery's end may overwrite the announcement of an immediate second one.
 
 ## What no independent tester has covered since the fixes
 
@@ -58,5 +59,5 @@ Independent testers (models) left these without a script.
 - A new cluster of one node at the seed address of a running cluster once logged no cause for its wait. It was not repeated.
 - `backup verify` skips `witness/`. That was left, because no restore reads an older record, and the cluster replaces a damaged newest one (`WitnessSimulationTest.damagedRecordIsReplaced`).
 - On nine machines, the backup was four times `failing` for 10 to 20 s. [One cause](bugs/discarded-journal-fails-backup.md) is fixed, and the others were not recorded.
-- With a billion chunks, edits took 33 s to become searchable at p99, probably those of the largest workspace. `verify` spent a third of its time on ten key ranges.
-- On nine machines in an overload, a running node was marked `down` 36 s after a zone's return. A cut of 60 s at 6,000 edits/s [missed its limits](admission-control.md#nine-machines) on contended hosts. Neither was traced.
+- With a billion chunks, `verify` spent a third of its time on ten key ranges. In [another run](full-size-runs.md#a-billion-again), rewrites of rows and texts tripled the I/O half an hour after the start. Neither was traced.
+- On nine machines in an overload, a running node was marked `down` 36 s after a zone's return. That was [on contended hosts](admission-control.md#nine-machines), and was neither traced nor repeated.
